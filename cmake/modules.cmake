@@ -1,36 +1,42 @@
-# add_module(<name> <dependency>...) builds the current directory:
+# add_module_tests(<name> <library>) builds the *_test.cc below the current directory as the executable <name>_test.
+function(add_module_tests name library)
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE ${library} GTest::gmock GTest::gtest_main rapidcheck)
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}_test. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
+                         DISCOVERY_TIMEOUT 120 PROPERTIES TIMEOUT 1800)
+  endif()
+endfunction()
+
+# add_module(<name> <dependency>...) builds the current directory and its subdirectories:
 #   *.cc            the static library snapknn_<name>, without main.cc
 #   *_test.cc       the executable <name>_test, whose cases CTest runs as separate processes
 #   *_benchmark.cc  the executable <name>_benchmark
 function(add_module name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB benchmark_sources CONFIGURE_DEPENDS *_benchmark.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE benchmark_sources CONFIGURE_DEPENDS *_benchmark.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|_benchmark|/main)\\.cc$")
 
   add_library(snapknn_${name} STATIC ${sources})
   target_include_directories(snapknn_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(snapknn_${name} PUBLIC ${ARGN})
 
-  if(test_sources)
-    add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test PRIVATE snapknn_${name} GTest::gmock GTest::gtest_main rapidcheck)
-    gtest_discover_tests(${name}_test TEST_PREFIX ${name}_test. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
-                         DISCOVERY_TIMEOUT 120 PROPERTIES TIMEOUT 1800)
-  endif()
+  add_module_tests(${name} snapknn_${name})
   if(benchmark_sources)
     add_executable(${name}_benchmark ${benchmark_sources})
     target_link_libraries(${name}_benchmark PRIVATE snapknn_${name} benchmark::benchmark_main)
   endif()
 endfunction()
 
-# add_proto_sources(<name>) compiles the current directory's *.proto into the library of add_module(<name>).
+# add_proto_sources(<name>) compiles the *.proto below the current directory into the library of add_module(<name>).
 function(add_proto_sources name)
-  file(GLOB proto_files CONFIGURE_DEPENDS *.proto)
+  file(GLOB_RECURSE proto_files CONFIGURE_DEPENDS *.proto)
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   foreach(proto_file IN LISTS proto_files)
-    cmake_path(GET proto_file STEM stem)
-    list(APPEND generated_files ${generated_directory}/${name}/${stem}.pb.cc ${generated_directory}/${name}/${stem}.pb.h)
+    cmake_path(RELATIVE_PATH proto_file BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src OUTPUT_VARIABLE stem)
+    cmake_path(REMOVE_EXTENSION stem)
+    list(APPEND generated_files ${generated_directory}/${stem}.pb.cc ${generated_directory}/${stem}.pb.h)
   endforeach()
   file(MAKE_DIRECTORY ${generated_directory})
   add_custom_command(

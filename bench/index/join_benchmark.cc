@@ -81,7 +81,7 @@ class NodeBenchmark {
         remote_queries_(workload.ReadQueries(region_, options.query_count, QueryKind::kRemote)),
         initial_queries_(
             sizing::RemoveBounds(workload.ReadQueries(region_, CountInitialUsers(), QueryKind::kHome))),
-        cache_(store::CreateScratchFile(std::filesystem::temp_directory_path())),
+        cache_(row_store::CreateScratchFile(std::filesystem::temp_directory_path())),
         balls_(workload.GetOptions().space, cache_, kernel::GetDefaultFilterKernel(), options.tuning),
         items_(workload.GetOptions().space, cache_, kernel::GetDefaultFilterKernel(), options.tuning) {
     cache_.SetBudget(options.cache_budget_bytes);
@@ -228,7 +228,7 @@ class NodeBenchmark {
   const RowSet home_queries_;
   const RowSet remote_queries_;
   const RowSet initial_queries_;
-  store::RowCache cache_;
+  row_store::RowCache cache_;
   index::BallIndex balls_;
   index::VersionedItemIndex items_;
   double initial_bytes_ = 0;

@@ -17,10 +17,11 @@
 // The function is null in a program that does not link jemalloc.
 #pragma weak mallctl
 
-// These settings are fixed before main runs (journal/performance.md and journal/limits.md). Every mapping is
-// eligible for huge pages, and few arenas bound the memory that those add. A thread releases freed memory, so
-// that the event loop does not. Oversize blocks, such as the buffers of segments, have their own arena.
-// Otherwise rows would fill the freed buffers, and one thread would fault in the next (journal/item-load.md).
+// These settings are fixed before main runs (journal/design/performance.md and journal/design/limits.md).
+// Every mapping is eligible for huge pages, and few arenas bound the memory that those add. A thread releases
+// freed memory, so that the event loop does not. Oversize blocks, such as the buffers of segments, have their
+// own arena. Otherwise rows would fill the freed buffers, and one thread would fault in the next
+// (journal/design/item-load.md).
 const char* malloc_conf =
     "thp:always,narenas:2,oversize_threshold:8000000,dirty_decay_ms:60000,background_thread:true,"
     "max_background_threads:1";

@@ -3,7 +3,7 @@
 //
 // Priorities alone are not enough. Once Linux has picked a background thread over a runnable event loop, it
 // reconsiders only at the next timer tick, up to 4 ms later. So background threads also yield
-// (journal/lookups.md).
+// (journal/design/lookups.md).
 #pragma once
 
 #include <cstdint>
@@ -11,7 +11,8 @@
 namespace snapknn {
 
 // A nice value sets a share of the CPU, and must therefore be small. Beside a saturated event loop or another
-// program's thread, these three get 25%, 39% and 44% of a core (journal/lookups-starve-rounds.md).
+// program's thread, these three get 25%, 39% and 44% of a core
+// (journal/fixes/lookups/lookups-starve-rounds.md).
 constexpr int kBackgroundNiceness = 5;
 constexpr int kComputeNiceness = 2;
 constexpr int kStorageNiceness = 1;

@@ -5,7 +5,7 @@
 
 #include "cli/config_flags.h"
 #include "cli/server_flags.h"
-#include "metadata/supervisor.h"
+#include "metadata/supervisor/supervisor.h"
 #include "tools/launcher/process.h"
 
 namespace snapknn::cli {

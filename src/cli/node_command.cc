@@ -18,12 +18,12 @@
 #include "kernel/filter.h"
 #include "net/tcp_transport.h"
 #include "net/tls.h"
-#include "node/list_reader.h"
+#include "node/lookup/list_reader.h"
 #include "node/node.h"
+#include "row_store/resource_monitor.h"
 #include "rpc/method.h"
-#include "server/http_server.h"
-#include "server/resp_connection.h"
-#include "store/resource_monitor.h"
+#include "server/http/http_server.h"
+#include "server/resp/resp_connection.h"
 #include "tools/launcher/process.h"
 
 namespace snapknn::cli {
@@ -134,12 +134,12 @@ void RunNode(const NodeFlags& flags) {
 
   boost::asio::io_context context(1);
   PosixFileSystem file_system(flags.data_directory, flags.disk_limit_bytes);
-  store::RowCache row_cache(store::CreateScratchFile(flags.data_directory),
-                            store::RowCache::kDefaultChunkBytes, &file_system.GetQuota());
+  row_store::RowCache row_cache(row_store::CreateScratchFile(flags.data_directory),
+                                row_store::RowCache::kDefaultChunkBytes, &file_system.GetQuota());
   // The monitor rebalances the cache once per second.
   row_cache.SetErasurePeriod(std::clamp<Duration>(flags.config.erase_timeout / 4, 1s, 1h) / 1s);
-  store::ResourceMonitor monitor(flags.memory_limit_bytes, flags.thread_count, row_cache,
-                                 file_system.GetQuota());
+  row_store::ResourceMonitor monitor(flags.memory_limit_bytes, flags.thread_count, row_cache,
+                                     file_system.GetQuota());
   SystemRuntime runtime(context, flags.thread_count);
   runtime.SetMemoryLimit(flags.memory_limit_bytes, [&] { return monitor.GetRequiredBytes(); });
   SetProcessMemoryLimit(flags.memory_limit_bytes);

@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "cli/connection_flags.h"
-#include "tools/transfer/export.h"
-#include "tools/transfer/import.h"
-#include "tools/transfer/restore.h"
+#include "tools/backup/export.h"
+#include "tools/backup/restore.h"
+#include "tools/import/import.h"
 
 namespace snapknn::cli {
 namespace {

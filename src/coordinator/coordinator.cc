@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "coordinator/change_log.h"
-#include "coordinator/placement.h"
+#include "coordinator/placement/placement.h"
+#include "coordinator/state/change_log.h"
 #include "coordinator/status.h"
 
 namespace snapknn::coordinator {

@@ -1,27 +1,27 @@
 // One term of the elected coordinator: it orders the writes, drives the rounds and replaces failed nodes.
 #pragma once
 
-#include "coordinator/capacity.h"
-#include "coordinator/down_node_prober.h"
-#include "coordinator/erasure.h"
-#include "coordinator/reachability_monitor.h"
-#include "coordinator/recovery.h"
-#include "coordinator/retention.h"
-#include "coordinator/round_driver.h"
+#include "coordinator/capacity/capacity.h"
+#include "coordinator/health/down_node_prober.h"
+#include "coordinator/health/reachability_monitor.h"
+#include "coordinator/membership/term_announcer.h"
+#include "coordinator/rounds/recovery.h"
+#include "coordinator/rounds/round_driver.h"
+#include "coordinator/segments/erasure.h"
+#include "coordinator/segments/retention.h"
+#include "coordinator/state/upgrade_gate.h"
 #include "coordinator/status.h"
-#include "coordinator/term_announcer.h"
-#include "coordinator/upgrade_gate.h"
 
 namespace snapknn::coordinator {
 
 struct CoordinatorDependencies {
   Runtime& runtime;
   rpc::Rpc& rpc;
-  storage::SegmentClient& segment_client;
+  segments::SegmentClient& segment_client;
   metadata::MetadataStore& metadata;
   ClusterConfig config;
   Tuning tuning;
-  storage::RevisionFile& revision_file;
+  segments::RevisionFile& revision_file;
 };
 
 // Methods run on the event loop. Callers keep a shared_ptr for the duration of a call.
@@ -76,7 +76,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   metadata::MetadataStore& metadata_;
   rpc::Rpc& rpc_;
-  storage::SegmentClient& segment_client_;
+  segments::SegmentClient& segment_client_;
   ClusterState state_;
   MetadataSession session_;
   Term term_;

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
-#include "coordinator/mock_cluster.h"
-#include "coordinator/placement.h"
+#include "coordinator/placement/placement.h"
+#include "testing/mock_cluster.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -246,7 +246,7 @@ class OldCluster {
         const pb::HeartbeatReply reply = cluster_.coordinator->HandleHeartbeat(request);
         interval = reply.interval_ms() * 1ms;
         for (const pb::SegmentId& id : reply.garbage_ids())
-          cluster_.disks[node].erase(storage::SegmentId::FromMessage(id));
+          cluster_.disks[node].erase(segments::SegmentId::FromMessage(id));
         co_return;
       };
       co_await CatchError(send_heartbeat());
@@ -337,9 +337,9 @@ class OldCluster {
   SystemRuntime runtime_{context_, 1};
   MockCluster cluster_{runtime_, config_, CreateFullPlacement(config_)};
   rpc::Rpc rpc_{runtime_, cluster_, {"coordinator", "coordinator", UINT64_MAX}, config_.failure_timeout};
-  storage::SegmentStore store_{runtime_, cluster_, rpc_};
-  storage::SegmentClient segment_client_{runtime_, rpc_, store_, config_.failure_timeout};
-  storage::RevisionFile revision_file_{runtime_, cluster_};
+  segments::SegmentStore store_{runtime_, cluster_, rpc_};
+  segments::SegmentClient segment_client_{runtime_, rpc_, store_, config_.failure_timeout};
+  segments::RevisionFile revision_file_{runtime_, cluster_};
   std::vector<pb::Member> members_;
   uint64_t corrupt_segment_count_ = 0;
   Duration longest_stall_{};

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "coordinator/list_verification.h"
+#include "coordinator/rounds/list_verification.h"
 
 namespace snapknn::coordinator {
 namespace {

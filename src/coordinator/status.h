@@ -1,8 +1,8 @@
 // Describes the cluster for operators.
 #pragma once
 
-#include "coordinator/progress.h"
-#include "coordinator/recovery.h"
+#include "coordinator/rounds/recovery.h"
+#include "coordinator/state/progress.h"
 
 namespace snapknn::coordinator {
 

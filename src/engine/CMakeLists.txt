@@ -1,1 +1,1 @@
-add_module(engine snapknn_storage snapknn_partition snapknn_store absl::btree)
+add_module(engine snapknn_segments snapknn_partition snapknn_row_store absl::btree)

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "engine/partition_steps.h"
-#include "engine/scatter_step.h"
+#include "engine/steps/partition_steps.h"
+#include "engine/steps/scatter_step.h"
 #include "rpc/backpressure.h"
 
 namespace snapknn::engine {
@@ -147,7 +147,7 @@ Task<std::vector<WriteBatchParts>> Engine::ReadWriteBatches(const pb::StepReques
       parts.emplace_back(ShareBytes(co_await dependencies_.segments.ReadSegment(location, 0, stop)));
       co_return;
     }
-    const auto store_part = [&](storage::SegmentClient::Part part) -> Task<> {
+    const auto store_part = [&](segments::SegmentClient::Part part) -> Task<> {
       co_await RunJob(dependencies_.runtime, Pool::kStorage, [&] {
         if (part.offset == 0) parts.clear();
         parts.push_back(buffers_.StoreBytes(std::string(part.contents)));
@@ -315,7 +315,7 @@ Task<pb::StepReply> Engine::StoreCheckpoints(const pb::StepRequest& request) {
                              dependencies_.segments,
                              request.publication().gc_generation(),
                              {},
-                             storage::Priority::kBackground};
+                             segments::Priority::kBackground};
   const uint64_t round = request.publication().round().number();
   requested_checkpoint_round_ = std::max(requested_checkpoint_round_, round);
   pb::StepReply reply;

@@ -2,11 +2,11 @@
 // engine.cc has the steps, engine_placement.cc applies a new placement, and engine_queries.cc has the reads.
 #pragma once
 
-#include "engine/checkpoint_reader.h"
-#include "engine/node_round.h"
-#include "engine/shard_loads.h"
-#include "engine/state_lock.h"
-#include "engine/write_batch_reader.h"
+#include "engine/history/checkpoint_reader.h"
+#include "engine/history/shard_load_scheduler.h"
+#include "engine/rows/state_lock.h"
+#include "engine/steps/node_round.h"
+#include "engine/steps/write_batch_reader.h"
 
 namespace snapknn::engine {
 
@@ -17,9 +17,9 @@ class Engine {
     Runtime& runtime;
     net::Transport& transport;
     rpc::Rpc& rpc;
-    storage::SegmentClient& segments;
+    segments::SegmentClient& segments;
     ShardLoads::ManifestFetcher fetch_manifest;
-    store::RowCache& row_cache;
+    row_store::RowCache& row_cache;
   };
 
   Engine(Dependencies dependencies, std::string node_name, const ClusterConfig& config, const Tuning& tuning);

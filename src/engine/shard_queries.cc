@@ -17,7 +17,7 @@ pb::InspectReply InspectShard(const Shard& shard, const pb::InspectRequest& requ
       if (user.list.GetBall() != kUnbounded)
         reply.set_ball_score(ConvertDistanceToScore(metric, user.list.GetBall().distance));
     });
-  } else if (const std::optional<store::RowId> row = shard.items->FindLiveRow(request.item_id())) {
+  } else if (const std::optional<row_store::RowId> row = shard.items->FindLiveRow(request.item_id())) {
     const ItemState state = shard.items->GetItem(*row).GetState();
     reply.set_is_present(true);
     reply.mutable_vector()->assign(ViewBytes(shard.items->ReadVectors({&*row, 1})));
@@ -38,7 +38,7 @@ pb::SearchSubjectsReply::Subject ReadSearchSubject(const Shard& shard,
     const ExclusionShard& exclusions = *shard.exclusions;
     reply.mutable_excluded_ids()->assign(
         ViewBytes(exclusions.ReadIds(exclusions.GetPublishedVersion(subject.id()))));
-  } else if (const std::optional<store::RowId> row = shard.items->FindPublishedRow(subject.id())) {
+  } else if (const std::optional<row_store::RowId> row = shard.items->FindPublishedRow(subject.id())) {
     reply.mutable_vector()->assign(ViewBytes(shard.items->ReadVectors({&*row, 1})));
   }
   return reply;

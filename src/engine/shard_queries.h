@@ -2,7 +2,7 @@
 // may wait for the disk.
 #pragma once
 
-#include "engine/shard.h"
+#include "engine/shard/shard.h"
 #include "protocol/api.pb.h"
 #include "protocol/search.pb.h"
 

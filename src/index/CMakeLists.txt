@@ -1,1 +1,1 @@
-add_module(index snapknn_kernel snapknn_store absl::btree Eigen3::Eigen)
+add_module(index snapknn_kernel snapknn_row_store absl::btree Eigen3::Eigen)

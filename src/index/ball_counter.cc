@@ -21,7 +21,7 @@ class BallCounter : public CandidateSink {
     for (const CandidatePair& pair : pairs) {
       uint32_t& count = counts_[pair.query];
       if (count < max_count_) {
-        const store::RowReference row = table_.GetStore().ReadRow(block.rows[pair.column]);
+        const row_store::RowReference row = table_.GetStore().ReadRow(block.rows[pair.column]);
         const double distance = ComputeDistance(space_, GetStoredVector(row.GetData()),
                                                 &items_.vectors[size_t{pair.query} * space_.dimension]);
         count += Neighbor{distance, items_.ids[pair.query]} <= GetStoredBound(space_, row.GetData()) ? 1 : 0;

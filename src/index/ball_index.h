@@ -15,7 +15,7 @@ using HitHandler = std::function<void(std::span<const Hit>)>;
 // concurrently.
 class BallIndex {
  public:
-  explicit BallIndex(Space space, store::RowCache& cache = store::GetUnlimitedRowCache(),
+  explicit BallIndex(Space space, row_store::RowCache& cache = row_store::GetUnlimitedRowCache(),
                      const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel(),
                      const IndexTuning& tuning = {})
       : table_(cache, GetStoredRowBytes(space, RowKind::kUser), {.erases_freed_rows = true},

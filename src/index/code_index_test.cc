@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "index/test_vectors.h"
+#include "testing/test_vectors.h"
 
 namespace snapknn::index {
 namespace {
@@ -93,7 +93,7 @@ class CodeIndexTest : public testing::Test {
 
   VectorGenerator generator_{kClusters, kSpace.dimension, 1};
   ParallelRunner runner_;
-  RowTable table_{store::GetUnlimitedRowCache(), GetStoredRowBytes(kSpace, RowKind::kItem), {}};
+  RowTable table_{row_store::GetUnlimitedRowCache(), GetStoredRowBytes(kSpace, RowKind::kItem), {}};
   std::optional<CodeIndex> codes_;
   uint64_t next_id_ = 0;
 };

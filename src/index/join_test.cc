@@ -7,8 +7,8 @@
 #include "base/probe.h"
 #include "base/thread_pool.h"
 #include "index/ball_index.h"
-#include "index/test_vectors.h"
 #include "index/versioned_item_index.h"
+#include "testing/test_vectors.h"
 
 namespace snapknn::index {
 namespace {
@@ -85,7 +85,7 @@ void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, u
   static ThreadPool pool(2);
   for (const kernel::FilterKernel& kernel : kernel::ListFilterKernels()) {
     SCOPED_TRACE(kernel.name);
-    VersionedItemIndex item_index(space, store::GetUnlimitedRowCache(), kernel, tuning);
+    VersionedItemIndex item_index(space, row_store::GetUnlimitedRowCache(), kernel, tuning);
     FillIndex(
         item_count,
         [&](size_t first, size_t count) {
@@ -96,7 +96,7 @@ void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, u
         [&](size_t count) { EraseItems(item_index, std::span(item_ids).first(count)); });
     ASSERT_TRUE(GroupHits(item_index.SearchBalls({user_ids, users, bounds}, {kLimit, pool})) == expected);
 
-    BallIndex ball_index(space, store::GetUnlimitedRowCache(), kernel, tuning);
+    BallIndex ball_index(space, row_store::GetUnlimitedRowCache(), kernel, tuning);
     FillIndex(
         user_count,
         [&](size_t first, size_t count) {
@@ -185,8 +185,8 @@ void CheckJoinWhileRowsChange(Metric metric, int shape, const IndexTuning& tunin
   const kernel::FilterKernel& kernel =
       kernel::ListFilterKernels()[shape % kernel::ListFilterKernels().size()];
   ParallelRunner runner;
-  VersionedItemIndex items(space, store::GetUnlimitedRowCache(), kernel, tuning);
-  BallIndex balls(space, store::GetUnlimitedRowCache(), kernel, tuning);
+  VersionedItemIndex items(space, row_store::GetUnlimitedRowCache(), kernel, tuning);
+  BallIndex balls(space, row_store::GetUnlimitedRowCache(), kernel, tuning);
   ChangingRows rows(space, generator);
   const std::vector<uint64_t> probe_ids = CreateIds(kProbeCount);
   const std::vector<float> probes = generator.DrawVectors(kProbeCount);
@@ -330,7 +330,7 @@ TEST_P(JoinTest, SpheresReachEveryBallThatEndsAtItsNearestItem) {
       }
       expected[user_ids[user]] = {bounds[user]};
     }
-    BallIndex index(space, store::GetUnlimitedRowCache(), kernel::GetDefaultFilterKernel(),
+    BallIndex index(space, row_store::GetUnlimitedRowCache(), kernel::GetDefaultFilterKernel(),
                     {.min_queries_per_sphere = 2});
     index.InsertBalls({user_ids, users, bounds}, runner);
     CheckBurstMarkers(index.MatchItems({item_ids, items}, {kItemCount, runner, {}, /*marks_bursts=*/true}),
@@ -473,7 +473,7 @@ TEST(JoinPruningTest, PrunesInsideClustersThatHaveGrownSinceTheFit) {
   const std::vector<float> users = draw_vectors(kQueryCount, 1);
   const auto search_items = [&](const IndexTuning& tuning) {
     ParallelRunner runner;
-    VersionedItemIndex index({kDimension, Metric::kL2}, store::GetUnlimitedRowCache(),
+    VersionedItemIndex index({kDimension, Metric::kL2}, row_store::GetUnlimitedRowCache(),
                              kernel::GetDefaultFilterKernel(), tuning);
     index.InsertItems({std::span(ids).subspan(kGrowthCount), first_items}, runner);
     for (size_t first = 0; first < kGrowthCount; first += 1000) {

@@ -197,7 +197,7 @@ void RowTable::InsertIntoIdTable(EntryIndex index) {
 
 void RowTable::EraseEntry(EntryIndex index) {
   const uint64_t id = GetEntry(index).id;
-  store::IdTable& stripe = id_table_.GetStripe(id);
+  row_store::IdTable& stripe = id_table_.GetStripe(id);
   stripe.EraseValue(id, index);
   stripe.FitCapacity(0, GetIdGetter());
 
@@ -295,7 +295,7 @@ void RowTable::AbortRound() {
 
 void RowTable::PublishCommittedView(ParallelRunner& runner,
                                     absl::FunctionRef<void(std::span<const RowId>)> visit_changed_rows) {
-  const store::PagedVector<EntryIndex> indices = std::exchange(unpublished_entries_, {});
+  const row_store::PagedVector<EntryIndex> indices = std::exchange(unpublished_entries_, {});
   // Every task reads all indices, and takes those of its own ranges of rows. Erasures change shared state, so
   // they follow on this thread.
   const size_t task_count =

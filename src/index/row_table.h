@@ -5,14 +5,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "index/row_checksum.h"
-#include "store/id_table.h"
-#include "store/paged_vector.h"
-#include "store/row_store.h"
+#include "row_store/id_table.h"
+#include "row_store/paged_vector.h"
+#include "row_store/row_store.h"
 
 namespace snapknn::index {
 
-using store::kNoRow;
-using store::RowId;
+using row_store::kNoRow;
+using row_store::RowId;
 
 // A state of the table. An entry belongs to any subset of the views, and is erased when it belongs to none.
 enum View : uint8_t {
@@ -43,10 +43,11 @@ struct ErasePass {
 class RowTable {
  public:
   // A row is a vector. With `has_bounds`, the bound of a ball follows.
-  RowTable(store::RowCache& cache, size_t row_bytes, store::RowStoreOptions options, bool has_bounds = false)
+  RowTable(row_store::RowCache& cache, size_t row_bytes, row_store::RowStoreOptions options,
+           bool has_bounds = false)
       : store_(cache, row_bytes, options), has_bounds_(has_bounds) {}
 
-  const store::RowStore& GetStore() const { return store_; }
+  const row_store::RowStore& GetStore() const { return store_; }
 
   // These two methods refer to the current view.
   size_t GetIdCount() const { return id_count_; }
@@ -178,12 +179,12 @@ class RowTable {
   void CopyView(View source, View target, std::span<const EntryIndex> indices);
   void RecomputeMinIds();
 
-  store::RowStore store_;
+  row_store::RowStore store_;
   bool has_bounds_;
-  store::StripedIdTable<kStripeCount> id_table_;
+  row_store::StripedIdTable<kStripeCount> id_table_;
   size_t id_count_ = 0;
-  store::PagedVector<Entry> row_entries_;  // The index is the RowId.
-  store::PagedVector<SharedEntry> shared_entries_;
+  row_store::PagedVector<Entry> row_entries_;  // The index is the RowId.
+  row_store::PagedVector<SharedEntry> shared_entries_;
   std::vector<EntryIndex> free_shared_entries_;
   std::array<SharedRows, 64> shared_rows_;  // The index is the top 6 bits of the hash, which bounds a rehash.
   // This direct-mapped cache finds the second copy of a row. A table of all hashes would cost 12 bytes per
@@ -192,7 +193,7 @@ class RowTable {
   // These lists include every entry whose current and committed views differ, and whose committed and
   // published views differ.
   std::vector<EntryIndex> staged_entries_;
-  store::PagedVector<EntryIndex> unpublished_entries_;
+  row_store::PagedVector<EntryIndex> unpublished_entries_;
   std::vector<RowId> changed_rows_;
   // These are lower bounds of the IDs in each range of kRangeRowCount rows, and the ranges whose smallest ID
   // has been erased since their bound was computed.

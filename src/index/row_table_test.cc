@@ -49,7 +49,7 @@ class RowTableTest : public testing::Test {
   }
 
   ThreadPool runner{4};
-  RowTable table{store::GetUnlimitedRowCache(), sizeof(Row), {}};
+  RowTable table{row_store::GetUnlimitedRowCache(), sizeof(Row), {}};
 };
 
 TEST_F(RowTableTest, AddsAndPublishesSeveralBatchesOnSeveralThreads) {

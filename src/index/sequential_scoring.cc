@@ -11,7 +11,7 @@ bool PrefersSequentialScoring(const RowTable& table, std::span<const MappedQuery
   // The pass visits the queries in random order, which costs as much as reading 1 in 16 rows from the file.
   constexpr size_t kSampleSize = 64;
   constexpr size_t kMinSpilledCount = kSampleSize / 16;
-  const store::RowStore& rows = table.GetStore();
+  const row_store::RowStore& rows = table.GetStore();
   size_t limit_sum = 0;
   for (const MappedQuery& mapped : queries) limit_sum += mapped.query.limit;
   if (limit_sum * kMaxBytesPerCandidate < rows.GetRowCount() * rows.GetRowBytes()) return false;

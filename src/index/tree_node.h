@@ -103,7 +103,7 @@ class RowLocator {
     return leaves_[location / kMaxLeafSize]->blocks[location % kMaxLeafSize / kernel::kBlockRowCount];
   }
 
-  store::PagedVector<uint32_t> locations_;
+  row_store::PagedVector<uint32_t> locations_;
   // This mutex orders concurrent registrations of leaves. No other method runs beside them and reads the
   // lists.
   Mutex mutex_;

@@ -2,9 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "index/ball_index.h"
-#include "index/test_vectors.h"
 #include "index/versioned_item_index.h"
-#include "store/memory_scratch_file.h"
+#include "testing/memory_scratch_file.h"
+#include "testing/test_vectors.h"
 
 namespace snapknn::index {
 namespace {
@@ -45,8 +45,8 @@ class VectorReadTest : public testing::TestWithParam<Metric> {
   std::mt19937 random;
   VectorGenerator generator{kClusters, kDimension, 1};
   ParallelRunner runner;
-  store::MemoryScratchFile* file = new store::MemoryScratchFile;
-  store::RowCache cache{std::unique_ptr<store::ScratchFile>(file)};
+  row_store::MemoryScratchFile* file = new row_store::MemoryScratchFile;
+  row_store::RowCache cache{std::unique_ptr<row_store::ScratchFile>(file)};
   VersionedItemIndex index{space, cache};
 };
 

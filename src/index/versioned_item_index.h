@@ -25,7 +25,7 @@ inline NewEntry CreateItemEntry(uint64_t id, const float* vector, ItemVersion ve
 // the file. Const methods may run concurrently.
 class VersionedItemIndex {
  public:
-  explicit VersionedItemIndex(Space space, store::RowCache& cache = store::GetUnlimitedRowCache(),
+  explicit VersionedItemIndex(Space space, row_store::RowCache& cache = row_store::GetUnlimitedRowCache(),
                               const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel(),
                               const IndexTuning& tuning = {})
       : table_(cache, GetStoredRowBytes(space, RowKind::kItem), {.erases_freed_rows = false}),

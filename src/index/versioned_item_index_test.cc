@@ -4,8 +4,8 @@
 
 #include <gtest/gtest.h>
 
-#include "index/test_vectors.h"
-#include "store/memory_scratch_file.h"
+#include "testing/memory_scratch_file.h"
+#include "testing/test_vectors.h"
 
 namespace snapknn::index {
 namespace {
@@ -104,7 +104,7 @@ class VersionedItemIndexTest : public testing::TestWithParam<std::tuple<Metric, 
   std::mt19937_64 random{shape};
   VectorGenerator generator{shape, space.dimension, 0};
   ParallelRunner runner;
-  store::RowCache cache{std::make_unique<store::MemoryScratchFile>(), 512};
+  row_store::RowCache cache{std::make_unique<row_store::MemoryScratchFile>(), 512};
   VersionedItemIndex index = CreateIndex();
   Items current;
   Items committed;

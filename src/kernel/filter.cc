@@ -63,7 +63,7 @@ std::vector<FilterKernel> DetectKernels() {
   return kernels;
 }
 
-// SNAPKNN_KERNEL lets a benchmark time another CPU's kernel. It gains nothing else: journal/kernel.md.
+// SNAPKNN_KERNEL lets a benchmark time another CPU's kernel. It gains nothing else: journal/design/kernel.md.
 const FilterKernel& ChooseKernel() {
   const char* name = std::getenv("SNAPKNN_KERNEL");
   std::string names;

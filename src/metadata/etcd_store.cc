@@ -7,9 +7,9 @@
 #include <functional>
 
 #include "metadata/checksums.h"
-#include "metadata/etcd_membership.h"
 #include "metadata/page_cursor.h"
-#include "metadata/recovery_rules.h"
+#include "metadata/supervisor/etcd_membership.h"
+#include "metadata/supervisor/recovery_rules.h"
 
 namespace snapknn::metadata {
 namespace {

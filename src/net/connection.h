@@ -4,7 +4,8 @@
 // buffer belongs to the thread, so an idle connection holds no buffer. A large payload bypasses that buffer.
 //
 // When a socket becomes readable, its input is consumed at once, and the turn that writes follows the reads
-// of all other ready sockets. Consecutive writes wake a client's thread less often (journal/lookups.md).
+// of all other ready sockets. Consecutive writes wake a client's thread less often
+// (journal/design/lookups.md).
 #pragma once
 
 #include <list>

@@ -1,5 +1,5 @@
 // Resolves host names so that an outage of the DNS servers delays nothing: each name is resolved on a thread
-// of its own, and its last answer stays usable (journal/peer-identity.md).
+// of its own, and its last answer stays usable (journal/design/peer-identity.md).
 #pragma once
 
 #include <boost/asio/any_io_executor.hpp>

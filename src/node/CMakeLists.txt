@@ -1,3 +1,2 @@
 add_module(node snapknn_coordinator)
 target_compile_definitions(snapknn_node PUBLIC SNAPKNN_VERSION="${PROJECT_VERSION}")
-target_link_libraries(node_test PRIVATE snapknn_simulation)

@@ -2,15 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include "coordinator/placement.h"
-#include "coordinator/speed_comparison.h"
-#include "coordinator/witness_client.h"
+#include "coordinator/health/speed_comparison.h"
+#include "coordinator/placement/placement.h"
+#include "coordinator/state/witness_client.h"
 
 namespace snapknn::node {
 
 CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, rpc::Rpc& rpc,
-                                 engine::Engine& engine, storage::SegmentStore& store,
-                                 storage::SegmentClient& segments, storage::RevisionFile& revision_file,
+                                 engine::Engine& engine, segments::SegmentStore& store,
+                                 segments::SegmentClient& segments, segments::RevisionFile& revision_file,
                                  const DiskTester& disk_tester)
     : runtime_(environment.runtime),
       transport_(environment.transport),

@@ -7,15 +7,15 @@
 #include "node/load_meter.h"
 #include "node/node.h"
 #include "rpc/speed_test_service.h"
-#include "storage/revision_file.h"
+#include "segments/revision_file.h"
 
 namespace snapknn::node {
 
 class CoordinatorLink {
  public:
   CoordinatorLink(const NodeOptions& options, NodeEnvironment environment, rpc::Rpc& rpc,
-                  engine::Engine& engine, storage::SegmentStore& store, storage::SegmentClient& segments,
-                  storage::RevisionFile& revision_file, const DiskTester& disk_tester);
+                  engine::Engine& engine, segments::SegmentStore& store, segments::SegmentClient& segments,
+                  segments::RevisionFile& revision_file, const DiskTester& disk_tester);
 
   // Never returns. Throws Error(kInvalid) if the coordinator rejects this node for good.
   Task<> RunHeartbeats();
@@ -123,9 +123,9 @@ class CoordinatorLink {
   const FileSystem& file_system_;
   rpc::Rpc& rpc_;
   engine::Engine& engine_;
-  storage::SegmentStore& store_;
-  storage::SegmentClient& segments_;
-  storage::RevisionFile& revision_file_;
+  segments::SegmentStore& store_;
+  segments::SegmentClient& segments_;
+  segments::RevisionFile& revision_file_;
   const DiskTester& disk_tester_;
   rpc::SpeedTestService speed_tests_;
   GarbageCollector garbage_collector_;

@@ -3,7 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "base/error.h"
-#include "storage/segment_format.h"
+#include "segments/segment_format.h"
 
 namespace snapknn::node {
 namespace {
@@ -29,7 +29,7 @@ DataDirectory::DataDirectory(FileSystem& files) : files_(files) {
   for (const std::string& name : files_.ListFiles()) {
     if (const std::optional<uint64_t> cluster_id = ParseMarkerName(name))
       stored_cluster_ids_.push_back(*cluster_id);
-    has_data_ |= name == "revision" || storage::SegmentId::FromFileName(name);
+    has_data_ |= name == "revision" || segments::SegmentId::FromFileName(name);
   }
 }
 

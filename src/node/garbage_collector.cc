@@ -8,7 +8,7 @@
 namespace snapknn::node {
 
 GarbageCollector::GarbageCollector(Runtime& runtime, const ClusterConfig& config,
-                                   storage::SegmentStore& store)
+                                   segments::SegmentStore& store)
     : runtime_(runtime),
       store_(store),
       listing_period_(std::clamp<Duration>(config.erase_timeout / 16, 500ms, 1min)),
@@ -16,7 +16,7 @@ GarbageCollector::GarbageCollector(Runtime& runtime, const ClusterConfig& config
 
 void GarbageCollector::FillHeartbeat(pb::HeartbeatRequest& request) const {
   constexpr size_t kMaxIdCount = 1024;
-  for (const storage::SegmentId id : unreported_ids_ | std::views::take(kMaxIdCount))
+  for (const segments::SegmentId id : unreported_ids_ | std::views::take(kMaxIdCount))
     *request.add_stored_ids() = id.ToMessage();
   const Duration now = runtime_.GetMonotonicTime();
   request.mutable_load()->set_collection_delay_ms(
@@ -29,9 +29,9 @@ void GarbageCollector::HandleReply(const pb::HeartbeatRequest& request, const pb
   fence.set_term(term_ = reply.term());
   store_.ObserveFence(fence);
   for (const pb::SegmentId& id : request.stored_ids())
-    unreported_ids_.erase(storage::SegmentId::FromMessage(id));
+    unreported_ids_.erase(segments::SegmentId::FromMessage(id));
   for (const pb::SegmentId& id : reply.garbage_ids())
-    garbage_ids_.insert(storage::SegmentId::FromMessage(id));
+    garbage_ids_.insert(segments::SegmentId::FromMessage(id));
   const Duration now = runtime_.GetMonotonicTime();
   if (!garbage_ids_.empty() && !removal_start_time_) {
     removal_start_time_ = now;
@@ -44,7 +44,7 @@ void GarbageCollector::HandleReply(const pb::HeartbeatRequest& request, const pb
 }
 
 Task<> GarbageCollector::ListSegments() {
-  Result<std::vector<storage::SegmentId>> ids = co_await CatchError(store_.ListSegments());
+  Result<std::vector<segments::SegmentId>> ids = co_await CatchError(store_.ListSegments());
   while (!ids.IsOk()) {
     co_await SleepFor(runtime_, retry_delay_);
     ids = co_await CatchError(store_.ListSegments());
@@ -56,9 +56,9 @@ Task<> GarbageCollector::ListSegments() {
 
 Task<> GarbageCollector::RemoveGarbage() {
   for (bool has_failed = false; !garbage_ids_.empty();) {
-    std::set<storage::SegmentId> ids = std::exchange(garbage_ids_, {});
+    std::set<segments::SegmentId> ids = std::exchange(garbage_ids_, {});
     pb::RemoveSegmentsRequest request;
-    for (const storage::SegmentId id : ids) *request.add_ids() = id.ToMessage();
+    for (const segments::SegmentId id : ids) *request.add_ids() = id.ToMessage();
     // Garbage is never referenced again, so no inventory of the same term outdates its removal.
     request.mutable_fence()->set_term(term_);
     request.mutable_fence()->set_request_number(UINT64_MAX);

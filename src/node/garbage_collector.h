@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/cluster_config.h"
-#include "storage/segment_store.h"
+#include "segments/segment_store.h"
 
 namespace snapknn::node {
 
@@ -10,7 +10,7 @@ namespace snapknn::node {
 // a node lists its segments in its heartbeats instead.
 class GarbageCollector {
  public:
-  GarbageCollector(Runtime& runtime, const ClusterConfig& config, storage::SegmentStore& store);
+  GarbageCollector(Runtime& runtime, const ClusterConfig& config, segments::SegmentStore& store);
 
   void FillHeartbeat(pb::HeartbeatRequest& request) const;
   // `request` is the heartbeat that `reply` answers.
@@ -21,12 +21,12 @@ class GarbageCollector {
   Task<> RemoveGarbage();
 
   Runtime& runtime_;
-  storage::SegmentStore& store_;
+  segments::SegmentStore& store_;
   const Duration listing_period_;
   const Duration retry_delay_;
   uint64_t term_ = 0;
-  std::set<storage::SegmentId> garbage_ids_;
-  std::set<storage::SegmentId> unreported_ids_;
+  std::set<segments::SegmentId> garbage_ids_;
+  std::set<segments::SegmentId> unreported_ids_;
   Duration next_listing_time_ = Duration::min();
   // Each is set from the start of that work until it has succeeded.
   std::optional<Duration> listing_start_time_;

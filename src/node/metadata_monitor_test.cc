@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "node/manual_runtime.h"
+#include "testing/manual_runtime.h"
 
 namespace snapknn::node {
 namespace {

@@ -1,14 +1,14 @@
 #include "node/node.h"
 
-#include "engine/shard_compactor.h"
-#include "engine/shard_exporter.h"
+#include "engine/history/shard_compactor.h"
+#include "engine/history/shard_exporter.h"
 #include "node/election.h"
-#include "node/lookup_service.h"
+#include "node/lookup/lookup_service.h"
 #include "node/metadata_monitor.h"
 #include "node/readiness_checker.h"
-#include "node/search_executor.h"
-#include "node/searchable_cluster.h"
-#include "node/write_batcher.h"
+#include "node/search/search_executor.h"
+#include "node/search/searchable_cluster.h"
+#include "node/write/write_batcher.h"
 #include "protocol/write.pb.h"
 #include "protocol/write_request.h"
 #include "rpc/step_forwarder.h"
@@ -311,20 +311,20 @@ class ClusterNode : public Node {
   Runtime& runtime_ = environment_.runtime;
   const Duration failure_timeout_ = options_.config.failure_timeout;
 
-  store::RowCache& row_cache_ = *environment_.row_cache;
+  row_store::RowCache& row_cache_ = *environment_.row_cache;
   rpc::Rpc rpc_{runtime_,
                 environment_.transport,
                 {options_.peer_address, options_.name, runtime_.GetRandom() | 1},
                 failure_timeout_};
   rpc::StepForwarder step_forwarder_{runtime_, rpc_};
   DataDirectory directory_{environment_.file_system};
-  storage::SegmentStore store_{runtime_, directory_, rpc_, options_.tuning};
-  storage::SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
+  segments::SegmentStore store_{runtime_, directory_, rpc_, options_.tuning};
+  segments::SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
   engine::ShardCompactor compactor_{runtime_, rpc_, segments_, row_cache_, options_.config, options_.tuning};
   engine::ShardExporter exporter_{runtime_,        segments_,
                                   row_cache_,      std::bind_front(&ClusterNode::FetchManifest, this),
                                   options_.config, options_.tuning};
-  storage::RevisionFile revision_file_{runtime_, directory_};
+  segments::RevisionFile revision_file_{runtime_, directory_};
   engine::Engine engine_{{runtime_, environment_.transport, rpc_, segments_,
                           std::bind_front(&ClusterNode::FetchManifest, this), row_cache_},
                          options_.name,

@@ -10,7 +10,7 @@
 #include "net/transport.h"
 #include "node/service.h"
 #include "protocol/tuning.h"
-#include "store/row_cache.h"
+#include "row_store/row_cache.h"
 
 namespace snapknn::node {
 
@@ -29,7 +29,7 @@ struct NodeEnvironment {
   net::Transport& transport;
   FileSystem& file_system;
   metadata::MetadataStore& metadata;
-  store::RowCache* row_cache;  // Never null.
+  row_store::RowCache* row_cache;  // Never null.
 };
 
 class Node : public Service {

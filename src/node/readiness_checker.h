@@ -1,7 +1,7 @@
 // Decides whether a node is ready, which a load balancer and a rolling restart both ask.
 #pragma once
 
-#include "node/lookup_service.h"
+#include "node/lookup/lookup_service.h"
 
 namespace snapknn::node {
 

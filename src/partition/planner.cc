@@ -94,7 +94,8 @@ std::vector<uint32_t> ComputeGroupSizes(const Eigen::ArrayXd& loads, uint32_t no
 
 // Returns the deliveries per new item that are worth the scan time which `region_count` regions save over the
 // square grid. More regions put more balls on each node and narrow its items, so that blocks get smaller
-// boxes. That helps as far as space can be divided at all. journal/partitioning.md has the measurements.
+// boxes. That helps as far as space can be divided at all. journal/design/partitioning.md has the
+// measurements.
 double EstimateScanSaving(const PlannerInput& input, const CellProfile& profile, uint32_t region_count) {
   constexpr double kExponentPerVarianceShare = 0.2;
   const double scan_cost = GetPairsPerItem(input) * profile.crossed_pair_share * kScannedCoordinateShare *

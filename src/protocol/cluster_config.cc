@@ -39,7 +39,7 @@ uint64_t GetHotItemLimit(const ClusterConfig& config, uint64_t item_count, size_
 }
 
 // A list's length is about Poisson distributed. The default reserve is 3.5 standard deviations or more, which
-// makes refills about 1% of the searches (journal/performance.md).
+// makes refills about 1% of the searches (journal/design/performance.md).
 uint32_t GetListLength(const ClusterConfig& config) {
   const auto default_reserve = static_cast<int32_t>(std::max(16.0, std::ceil(4.5 * std::sqrt(config.k))));
   return config.k + (config.reserve < 0 ? default_reserve : config.reserve);

@@ -33,7 +33,7 @@ struct ClusterConfig {
   // A deleted user's vector leaves every file within this time after no readable snapshot contains the user.
   std::chrono::milliseconds erase_timeout = std::chrono::hours(24);
   // 0: chosen by the planner, whose choice follows the data. A fixed count serves only to measure the
-  // fan-out of other plans, or to test them (journal/partitioning.md).
+  // fan-out of other plans, or to test them (journal/design/partitioning.md).
   uint32_t region_count = 0;
   // The most items that every node may hold to absorb viral topics. 0 disables the mechanism.
   uint32_t hot_item_limit = kAutomaticHotItemLimit;

@@ -11,12 +11,13 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
   constexpr double kFullScaleBytes = 4e9;
   const double scale = std::min(1.0, memory_limit_bytes / kFullScaleBytes);
   Tuning tuning;
-  // A round has one delta segment per four threads, which it stores concurrently (journal/item-load.md).
+  // A round has one delta segment per four threads, which it stores concurrently
+  // (journal/design/item-load.md).
   const double round_scale =
       std::min(std::max(1.0, thread_count / 4.0), memory_limit_bytes / kFullScaleBytes);
   tuning.round_bytes_per_node *= round_scale;
   tuning.backlog_bytes_per_node *= round_scale;
-  // Two full batches of queries per thread keep the threads busy (journal/initial-join.md).
+  // Two full batches of queries per thread keep the threads busy (journal/design/initial-join.md).
   tuning.searches_per_round *=
       std::min(std::max(1.0, thread_count / 2.0), memory_limit_bytes / kFullScaleBytes);
   // A node holds up to three pages: the one that it sends, the one that arrives and the one that it installs.

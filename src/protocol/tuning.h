@@ -20,7 +20,7 @@ struct Tuning {
   uint64_t round_bytes_per_node = 32 << 20;
   uint64_t backlog_bytes_per_node = 128 << 20;
   // The writes of a round send at most this many bytes to any one node, however skewed they are
-  // (engine/row_loads.h). CreateTuning sets it to a fixed share of the memory limit.
+  // (engine/rows/row_loads.h). CreateTuning sets it to a fixed share of the memory limit.
   uint64_t max_round_load_bytes = 128 << 20;
   // The automatic hot item limit admits at most this many bytes of codes. CreateTuning sets it too.
   uint64_t max_hot_index_bytes = 512 << 20;
@@ -29,8 +29,8 @@ struct Tuning {
   double min_recompute_hit_count = 1e7;
   // The users that one node searches in one round. CreateTuning raises it for a node of many threads.
   uint32_t searches_per_round = 16'384;
-  // A changed user's search gets a seed (engine/bound_seeds.h) if searches scan at least this many pairs.
-  // Smaller searches save less than the seed costs.
+  // A changed user's search gets a seed (engine/steps/bound_seeds.h) if searches scan at least this many
+  // pairs. Smaller searches save less than the seed costs.
   uint64_t min_seeded_pair_count = 1'000'000;
   // The bytes of partitions that a node reads, sends or receives in one page, which takes about 0.2 s.
   // CreateTuning raises it for a node of many threads.
@@ -38,7 +38,8 @@ struct Tuning {
   // The same while no snapshot can be published anyway. Each page waits for the slowest node, so few are
   // faster.
   uint64_t bulk_page_bytes = 64 << 20;
-  // A page has at least this many runs of rows (engine/partition_page.h), so that their sizes average out.
+  // A page has at least this many runs of rows (engine/rows/partition_page.h), so that their sizes average
+  // out.
   double min_page_run_count = 256;
   // A shard's changes in one round, and its checkpoints, are split into deltas of about this size, and small
   // deltas are packed into segments of about this size.

@@ -20,8 +20,8 @@ enum class Method : uint8_t {
   kPinSnapshot = 14,    // PinRequest -> Empty
   // Served by every node.
   kRunStep = 16,                 // StepRequest -> StepReply
-  kDeliverRows = 17,             // A message of engine/exchange.h -> nothing
-  kLookup = 18,                  // Packed ListQuery values -> their lists (node/list_reader.h)
+  kDeliverRows = 17,             // A message of engine/rows/exchange.h -> nothing
+  kLookup = 18,                  // Packed ListQuery values -> their lists (node/lookup/list_reader.h)
   kInspect = 19,                 // InspectRequest -> InspectReply
   kWriteSegment = 20,            // A segment file -> nothing
   kReadSegment = 21,             // ReadSegmentRequest -> its bytes

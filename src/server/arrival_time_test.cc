@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "node/manual_runtime.h"
+#include "testing/manual_runtime.h"
 
 namespace snapknn::server {
 namespace {

@@ -5,7 +5,8 @@
 // clients that read slowly cannot stop the lookups of others.
 //
 // A large request that does not fit waits in a queue, and later ones leave room for the oldest. Otherwise a
-// request that needs most of the limit would never find it free (journal/large-request-starvation.md).
+// request that needs most of the limit would never find it free
+// (journal/fixes/requests/large-request-starvation.md).
 #pragma once
 
 #include "base/memory_pressure.h"

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "node/manual_runtime.h"
-#include "server/fake_service.h"
+#include "testing/fake_service.h"
+#include "testing/manual_runtime.h"
 
 namespace snapknn::server {
 namespace {

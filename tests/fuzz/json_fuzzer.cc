@@ -1,6 +1,6 @@
 // Parses the input as the body of each HTTP request. Every failure must be Error(kInvalid).
 #include "protocol/write_request.h"
-#include "server/json_requests.h"
+#include "server/http/json_requests.h"
 
 namespace snapknn::server {
 namespace {

@@ -1,8 +1,8 @@
 // Parses the input as a client's byte stream, whole and byte by byte, which must give the same commands. Each
 // command's arguments then go through every KNN.* parser.
 #include "protocol/write_request.h"
-#include "server/command_arguments.h"
-#include "server/resp_parser.h"
+#include "server/resp/command_arguments.h"
+#include "server/resp/resp_parser.h"
 
 namespace snapknn {
 namespace {

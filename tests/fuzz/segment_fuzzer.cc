@@ -2,14 +2,14 @@
 // segment, and requires that a changed byte or a truncation is detected.
 #include "base/bytes.h"
 #include "base/error.h"
-#include "storage/segment_format.h"
+#include "segments/segment_format.h"
 
 namespace snapknn {
 namespace {
 
 bool IsValidSegment(std::string_view bytes) {
   try {
-    storage::VerifySegment(bytes);
+    segments::VerifySegment(bytes);
     return true;
   } catch (const Error& error) {
     SNAPKNN_CHECK(error.GetCode() == ErrorCode::kStorage);
@@ -25,8 +25,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   if (size < 4) return 0;
 
   const size_t split = LoadValue<uint16_t>(input, 0) % size;
-  const std::vector<storage::Section> sections = {{1, input.substr(0, split)}, {2, input.substr(split)}};
-  std::string segment = storage::EncodeSegment({1, size}, sections);
+  const std::vector<segments::Section> sections = {{1, input.substr(0, split)}, {2, input.substr(split)}};
+  std::string segment = segments::EncodeSegment({1, size}, sections);
   SNAPKNN_CHECK(IsValidSegment(segment));
   const size_t offset = LoadValue<uint16_t>(input, 1) % segment.size();
   SNAPKNN_CHECK(!IsValidSegment(segment.substr(0, offset)));

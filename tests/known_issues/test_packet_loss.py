@@ -1,4 +1,4 @@
-"""Lasting packet loss on one node has delayed snapshots twice. See journal/packet-loss.md."""
+"""Lasting packet loss on one node has delayed snapshots twice. See journal/fixes/health/packet-loss.md."""
 
 import pytest
 

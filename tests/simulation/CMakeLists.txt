@@ -6,7 +6,7 @@ target_link_libraries(simulate PRIVATE snapknn_simulation CLI11::CLI11)
 
 add_test(NAME simulation_seeds COMMAND simulate --count 300 --required-probes
                                        ${CMAKE_CURRENT_SOURCE_DIR}/required_probes.txt)
-# This seed found journal/erasure-slower-than-its-timeout.md. Any change of timing gives it another course.
+# This seed found journal/fixes/erasure/erasure-slower-than-its-timeout.md. Any change of timing gives it another course.
 add_test(NAME simulation_slow_erasure COMMAND simulate --seed 4391)
 # Each process has its own addresses and hash seeds.
 add_test(NAME simulation_replay COMMAND sh -c "test \"$($0 --count 12)\" = \"$($0 --count 12)\"" $<TARGET_FILE:simulate>)

@@ -50,7 +50,7 @@ void Cluster::StartProcess(size_t machine) {
       std::make_unique<SimulatedScratchFile>(scheduler_.GetRandom(), GetDisk(machine).GetConditions());
   incarnation.scratch_file = scratch_file.get();
   incarnation.row_cache =
-      std::make_shared<store::RowCache>(std::move(scratch_file), scenario_.cache_chunk_bytes);
+      std::make_shared<row_store::RowCache>(std::move(scratch_file), scenario_.cache_chunk_bytes);
   // The process's suspended coroutines own row stores, so its error handler keeps the cache alive as long.
   incarnation.process =
       std::make_shared<Process>(scheduler_, GetNodeName(machine), GetConditions(machine),

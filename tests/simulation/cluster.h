@@ -6,6 +6,7 @@
 #include <set>
 
 #include "node/node.h"
+#include "row_store/row_cache.h"
 #include "simulation/disk.h"
 #include "simulation/metadata.h"
 #include "simulation/network.h"
@@ -13,7 +14,6 @@
 #include "simulation/scratch_file.h"
 #include "simulation/segment_audit.h"
 #include "simulation/violation.h"
-#include "store/row_cache.h"
 
 namespace snapknn::simulation {
 
@@ -90,7 +90,7 @@ class Cluster {
     std::unique_ptr<SimulatedTransport> transport;
     std::unique_ptr<SimulatedMetadataStore> metadata;
     const SimulatedScratchFile* scratch_file = nullptr;  // The cache owns it.
-    std::shared_ptr<store::RowCache> row_cache;
+    std::shared_ptr<row_store::RowCache> row_cache;
     std::unique_ptr<node::Node> node;
     uint64_t last_call_index = 0;
     std::map<uint64_t, Duration> open_calls;  // Start times by start_index.

@@ -13,7 +13,7 @@ void SimulatedScratchFile::WriteBytes(uint64_t offset, std::span<const std::byte
   if (random_.DrawBool()) throw Error(ErrorCode::kStorage, "cannot write the scratch file: I/O error");
 }
 
-void SimulatedScratchFile::ReadRanges(std::span<const store::FileRange> ranges, std::byte* output) {
+void SimulatedScratchFile::ReadRanges(std::span<const row_store::FileRange> ranges, std::byte* output) {
   CountProbe("scratch_file_read");
   if (conditions_.is_unreadable) throw Error(ErrorCode::kStorage, "cannot read the scratch file: I/O error");
   if (conditions_.failing_scratch_read_count > 0) {
@@ -22,7 +22,7 @@ void SimulatedScratchFile::ReadRanges(std::span<const store::FileRange> ranges, 
   }
   MemoryScratchFile::ReadRanges(ranges, output);
   size_t size = 0;
-  for (const store::FileRange& range : ranges) size += range.size;
+  for (const row_store::FileRange& range : ranges) size += range.size;
   if (size == 0 || !DrawFailure()) return;
   CountProbe("fault.scratch_read_failed");
   output[random_.DrawIndex(size)] ^= std::byte{1} << random_.DrawIndex(8);

@@ -2,15 +2,15 @@
 
 #include "base/probe.h"
 #include "protocol/records.h"
+#include "segments/segment_format.h"
 #include "simulation/violation.h"
-#include "storage/segment_format.h"
 
 namespace snapknn::simulation {
 namespace {
 
 void CollectFiles(const google::protobuf::Message& message, std::vector<std::string>& files) {
   if (const auto* segment = dynamic_cast<const pb::Segment*>(&message))
-    return files.push_back(storage::SegmentId::FromMessage(segment->id()).GetFileName());
+    return files.push_back(segments::SegmentId::FromMessage(segment->id()).GetFileName());
   const google::protobuf::Reflection& reflection = *message.GetReflection();
   std::vector<const google::protobuf::FieldDescriptor*> fields;
   reflection.ListFields(message, &fields);

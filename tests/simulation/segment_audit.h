@@ -1,5 +1,5 @@
 // Compares the metadata with the machines' disks, to find segments with too few copies before a further fault
-// loses them. It shares no code with storage::CopyRule.
+// loses them. It shares no code with segments::CopyRule.
 #pragma once
 
 #include <map>

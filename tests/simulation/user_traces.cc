@@ -1,7 +1,7 @@
 #include "simulation/user_traces.h"
 
 #include "protocol/records.h"
-#include "storage/segment_format.h"
+#include "segments/segment_format.h"
 
 namespace snapknn::simulation {
 namespace {
@@ -14,7 +14,7 @@ std::set<std::string> ListChangeFiles(std::span<const metadata::KeyValue> entrie
     if (!key.starts_with("changes/")) continue;
     const auto record = ParseMessage<pb::ChangeRecord>(value);
     for (const pb::RoundRecord::Deltas& changes : record.segments().deltas())
-      names.insert(storage::SegmentId::FromMessage(changes.segment().id()).GetFileName());
+      names.insert(segments::SegmentId::FromMessage(changes.segment().id()).GetFileName());
   }
   return names;
 }

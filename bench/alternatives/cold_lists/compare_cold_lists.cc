@@ -1,5 +1,5 @@
 // Measures one layout of the lists under a memory budget, on one node's share of scaled 0.01 on 16 nodes.
-// journal/cold-lists.md has the results.
+// journal/design/cold-lists.md has the results.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -38,7 +38,7 @@ struct Measurement {
 // Drives the lists, and compares them with a plain copy.
 class ListWorkload {
  public:
-  ListWorkload(WholeLists& lists, store::RowCache& cache, MeasuredFile& file)
+  ListWorkload(WholeLists& lists, row_store::RowCache& cache, MeasuredFile& file)
       : lists_(lists), cache_(cache), file_(file), expected_lists_(kUserCount) {
     for (engine::Slot slot = 0; slot < kUserCount; ++slot) {
       std::generate_n(std::back_inserter(expected_lists_[slot]), kListLength, [&] { return DrawEntry(); });
@@ -135,7 +135,7 @@ class ListWorkload {
   }
 
   WholeLists& lists_;
-  store::RowCache& cache_;
+  row_store::RowCache& cache_;
   MeasuredFile& file_;
   std::vector<std::vector<Neighbor>> expected_lists_;
   std::mt19937_64 generator_{1};
@@ -180,7 +180,7 @@ int main(int argc, char** argv) {
 
   auto owned_file = std::make_unique<MeasuredFile>(directory);
   MeasuredFile& file = *owned_file;
-  store::RowCache cache(std::move(owned_file));
+  row_store::RowCache cache(std::move(owned_file));
   const size_t heap_bytes = margin ? SplitLists::GetHeapBytesPerUser() : 0;
   cache.SetBudget((budget_bytes - heap_bytes) * kUserCount);
   const std::unique_ptr<WholeLists> lists =

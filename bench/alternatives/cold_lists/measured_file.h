@@ -5,12 +5,12 @@
 #include <unistd.h>
 
 #include "base/error.h"
-#include "store/scratch_file.h"
+#include "row_store/scratch_file.h"
 
 namespace snapknn::alternatives {
 
 // The class is not thread-safe, and aborts if a system call fails.
-class MeasuredFile : public store::ScratchFile {
+class MeasuredFile : public row_store::ScratchFile {
  public:
   explicit MeasuredFile(const std::filesystem::path& directory)
       : descriptor_(open(directory.c_str(), O_TMPFILE | O_RDWR | O_NOATIME, 0600)) {
@@ -36,18 +36,18 @@ class MeasuredFile : public store::ScratchFile {
     written_bytes_ += bytes.size();
   }
 
-  void ReadRanges(std::span<const store::FileRange> ranges, std::byte* output) override {
+  void ReadRanges(std::span<const row_store::FileRange> ranges, std::byte* output) override {
     for (const auto& [offset, size] : ranges)
       SNAPKNN_CHECK(
           std::cmp_equal(pread(descriptor_, std::exchange(output, output + size), size, offset), size));
     read_count_ += ranges.size();
   }
 
-  void PrefetchRanges(std::span<const store::FileRange> ranges) override {
+  void PrefetchRanges(std::span<const row_store::FileRange> ranges) override {
     for (const auto& [offset, size] : ranges) posix_fadvise(descriptor_, offset, size, POSIX_FADV_WILLNEED);
   }
 
-  void DiscardRange(store::FileRange range) override {
+  void DiscardRange(row_store::FileRange range) override {
     SNAPKNN_CHECK(
         fallocate(descriptor_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range.offset, range.size) == 0);
   }

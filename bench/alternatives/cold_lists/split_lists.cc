@@ -30,7 +30,7 @@ std::vector<Neighbor> SplitLists::ReadTail(engine::Slot slot) const {
   const Tail& tail = tails_[slot];
   std::vector<Neighbor> entries;
   if (tail.row.IsAllocated()) {
-    const store::RowReference row = tail_rows_.GetStore(tail.row).ReadRow(tail.row.id);
+    const row_store::RowReference row = tail_rows_.GetStore(tail.row).ReadRow(tail.row.id);
     entries.assign(row.GetData<Neighbor>(), row.GetData<Neighbor>() + tail.row_entry_count);
   }
   ApplyTailEdits(entries, {tail.edits.data(), tail.edit_count});

@@ -10,9 +10,9 @@ namespace snapknn::alternatives {
 class SplitLists : public WholeLists {
  public:
   // A new head has k + margin entries, and may grow by the two spare entries of its row.
-  SplitLists(store::RowCache& cache, uint32_t k, uint32_t margin)
+  SplitLists(row_store::RowCache& cache, uint32_t k, uint32_t margin)
       : WholeLists(cache, k), k_(k), head_size_(k + margin), tail_rows_(cache) {
-    tail_rows_.SetPriority(store::Priority::kLow);
+    tail_rows_.SetPriority(row_store::Priority::kLow);
   }
 
   static constexpr size_t GetHeapBytesPerUser() { return sizeof(Tail); }

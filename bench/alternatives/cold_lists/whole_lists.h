@@ -1,7 +1,7 @@
 // The engine's layout, in which each list is one row of a UserShard.
 #pragma once
 
-#include "engine/user_shard.h"
+#include "engine/shard/user_shard.h"
 
 namespace snapknn::alternatives {
 
@@ -15,7 +15,7 @@ struct ListChange {
 class WholeLists {
  public:
   // The vectors have one component, so that nearly all of the cache holds lists.
-  WholeLists(store::RowCache& cache, uint32_t k) : users_(cache, 1, k, 0) { users_.SetIsPrimary(true); }
+  WholeLists(row_store::RowCache& cache, uint32_t k) : users_(cache, 1, k, 0) { users_.SetIsPrimary(true); }
   virtual ~WholeLists() = default;
 
   const engine::UserShard& GetUsers() const { return users_; }

@@ -1,6 +1,6 @@
 // Compares ways to read scattered rows of the scratch file: one pread at a time, pread after readahead hints
 // (the adopted one), a file mapping with and without hints, and io_uring with and without the page cache.
-// journal/row-store.md has the results.
+// journal/design/row-store.md has the results.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <liburing.h>

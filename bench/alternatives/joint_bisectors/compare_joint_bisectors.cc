@@ -1,5 +1,5 @@
 // Compares the engine's single-bisector bound with tighter bounds on the distance from a user to a Voronoi
-// cell. The bounds here have no rounding margins. journal/partitioning.md has the results.
+// cell. The bounds here have no rounding margins. journal/design/partitioning.md has the results.
 #include <fmt/core.h>
 
 #include <numeric>

@@ -1,13 +1,13 @@
 // Measures one way to find the list entries of removed items. All nodes run in this process, on one thread.
-// journal/targeted-removals.md has the results.
+// journal/design/targeted-removals.md has the results.
 #include <fmt/format.h>
 #include <jemalloc/jemalloc.h>
 
 #include <CLI/CLI.hpp>
 #include <ctime>
 
-#include "engine/radix_sort.h"
-#include "engine/vector_growth.h"
+#include "engine/rows/radix_sort.h"
+#include "engine/rows/vector_growth.h"
 #include "removal_designs.h"
 
 namespace snapknn::alternatives {
@@ -42,7 +42,7 @@ class SlidingWindow {
     cluster_.lists.resize(shard_count_);
     for (auto& lists : cluster_.lists) {
       lists.resize((user_count + shard_count_ - 1) / shard_count_);
-      cluster_.items.emplace_back(store::GetUnlimitedRowCache(), 1);
+      cluster_.items.emplace_back(row_store::GetUnlimitedRowCache(), 1);
     }
     design_ = CreateDesign(design_name, cluster_);
   }

@@ -5,8 +5,8 @@
 #include <limits>
 #include <vector>
 
-#include "engine/vector_growth.h"
-#include "store/row_store.h"
+#include "engine/rows/vector_growth.h"
+#include "row_store/row_store.h"
 
 namespace snapknn::alternatives {
 
@@ -14,7 +14,7 @@ namespace snapknn::alternatives {
 template <typename Value>
 class ItemDirectory {
  public:
-  void AddValue(store::RowId row, Value value) {
+  void AddValue(row_store::RowId row, Value value) {
     engine::GrowVector(first_blocks_, size_t{row} + 1, kNoBlock);
     uint32_t& first_block = first_blocks_[row];
     if (first_block == kNoBlock || blocks_[first_block].values.back() != kNoValue)
@@ -23,7 +23,7 @@ class ItemDirectory {
   }
 
   // Removes the values of `row`, and replaces the contents of `values` with them.
-  void TakeValues(store::RowId row, std::vector<Value>& values) {
+  void TakeValues(row_store::RowId row, std::vector<Value>& values) {
     values.clear();
     while (row < first_blocks_.size() && first_blocks_[row] != kNoBlock) {
       const uint32_t index = first_blocks_[row];

@@ -4,7 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/system_runtime.h"
-#include "engine/step_context.h"
+#include "engine/steps/step_context.h"
 
 namespace snapknn::alternatives {
 

@@ -1,10 +1,10 @@
-// Four ways to find the list entries of removed items. journal/targeted-removals.md describes them.
+// Four ways to find the list entries of removed items. journal/design/targeted-removals.md describes them.
 #pragma once
 
 #include <deque>
 
-#include "engine/item_shard.h"
-#include "engine/reverse_table.h"
+#include "engine/shard/item_shard.h"
+#include "engine/shard/reverse_table.h"
 #include "local_exchange.h"
 
 namespace snapknn::alternatives {

@@ -1,6 +1,6 @@
 // Compares two placements of wide balls: a copy in every crossed region, as in the engine, and one copy in a
 // separate group that receives every new item. Both run the match phase on one BallIndex per node, and must
-// find the same hits. journal/sparse-users.md has the results.
+// find the same hits. journal/design/sparse-users.md has the results.
 #include <fmt/core.h>
 
 #include <Eigen/Core>

@@ -1,6 +1,6 @@
 // Winograd's inner product, (a0 + b1)(a1 + b0) = a0 b0 + a1 b1 + terms of one side, replaces two vpdpbusd
 // by one and two additions. Zen 5 has twice as many adders as multipliers, but a tile gains only 4%:
-// journal/kernel.md. The terms of one side are omitted, so this is an upper bound on the speed.
+// journal/design/kernel.md. The terms of one side are omitted, so this is an upper bound on the speed.
 // coarse_filter.patch, for commit a20d780, adds the complete filter to the join.
 #include <benchmark/benchmark.h>
 #include <immintrin.h>

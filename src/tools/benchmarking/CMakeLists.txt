@@ -1,1 +1,1 @@
-add_module(benchmarking snapknn_engine snapknn_transfer snapknn_verify snapknn_workload Boost::json)
+add_module(benchmarking snapknn_engine snapknn_backup snapknn_verify snapknn_workload Boost::json)

@@ -59,7 +59,7 @@ struct BenchOptions {
   std::filesystem::path sample_directory;  // If set, the samples are stored there and not verified.
   uint32_t thread_count = 8;               // For writing and for brute force.
   // Cross-checks network_bytes. Off, because the kernel also counts all other programs; turn it on in a
-  // network namespace of its own (journal/measurements.md).
+  // network namespace of its own (journal/design/measurements.md).
   bool counts_loopback = false;
 };
 

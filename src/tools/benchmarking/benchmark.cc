@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/json/array.hpp>
 
-#include "engine/size_estimates.h"
+#include "engine/shard/size_estimates.h"
 #include "tools/benchmarking/step_runner.h"
 
 namespace snapknn::benchmarking {

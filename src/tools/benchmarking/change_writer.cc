@@ -6,7 +6,7 @@
 #include <atomic>
 
 #include "base/bytes.h"
-#include "tools/transfer/progress_bar.h"
+#include "tools/import/progress_bar.h"
 
 namespace snapknn::benchmarking {
 namespace {

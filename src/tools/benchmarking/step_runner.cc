@@ -7,7 +7,7 @@
 #include <future>
 
 #include "tools/benchmarking/step_writer.h"
-#include "tools/transfer/snapshot_wait.h"
+#include "tools/import/snapshot_wait.h"
 
 namespace snapknn::benchmarking {
 namespace {

@@ -3,7 +3,7 @@
 //
 // A general parser spends most of its time on mispredicted branches, because the sign and the digit count are
 // random. This one has no such branch. It needs only 16 digits, since the result is a float32
-// (journal/table-import.md).
+// (journal/design/table-import.md).
 #pragma once
 
 #include <emmintrin.h>

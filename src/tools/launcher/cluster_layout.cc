@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "base/system_limits.h"
-#include "metadata/supervisor_config.h"
+#include "metadata/supervisor/supervisor_config.h"
 #include "net/tls.h"
 #include "protocol/cluster_config.h"
 #include "tools/launcher/certificates.h"

@@ -9,7 +9,7 @@
 #include <deque>
 #include <fstream>
 
-#include "metadata/supervisor_client.h"
+#include "metadata/supervisor/supervisor_client.h"
 #include "net/tls.h"
 #include "tools/client/client.h"
 #include "tools/launcher/certificates.h"

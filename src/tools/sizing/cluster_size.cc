@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/clock.h"
-#include "coordinator/resource_model.h"
+#include "coordinator/models/resource_model.h"
 
 namespace snapknn::sizing {
 namespace {
@@ -15,7 +15,7 @@ constexpr uint32_t kMaxMachineCount = 4096;
 // estimate.
 constexpr double kMaxCpuShare = 0.7;
 
-// The core-seconds outside the joins, for 64 components. journal/sizing.md has the measurements.
+// The core-seconds outside the joins, for 64 components. journal/design/sizing.md has the measurements.
 constexpr double kSecondsPerInsert = 15e-6;  // With the removal of one item.
 constexpr double kSecondsPerHit = 2e-6;      // A new item enters a list, and an expired one leaves it.
 constexpr double kSecondsPerUpdate = 180e-6;

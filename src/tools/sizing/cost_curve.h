@@ -1,4 +1,4 @@
-// Extrapolates a cost from measurements at several sizes (journal/sizing.md).
+// Extrapolates a cost from measurements at several sizes (journal/design/sizing.md).
 #pragma once
 
 #include <cmath>

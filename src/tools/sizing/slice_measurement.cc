@@ -3,7 +3,7 @@
 #include <cmath>
 #include <ctime>
 
-#include "engine/search_batch.h"
+#include "engine/steps/search_batch.h"
 #include "index/ball_index.h"
 #include "index/selection.h"
 #include "index/versioned_item_index.h"

@@ -1,4 +1,4 @@
-// The seeded generators of the benchmarks. journal/workloads.md records their calibration.
+// The seeded generators of the benchmarks. journal/design/workloads.md records their calibration.
 #pragma once
 
 #include <memory>

@@ -1,0 +1,792 @@
+#include "coordinator/capacity/capacity.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <map>
+#include <set>
+
+#include "base/byte_size.h"
+#include "base/disk_quota.h"
+#include "base/error.h"
+#include "coordinator/capacity/compaction_plan.h"
+#include "coordinator/capacity/disk_sizes.h"
+#include "coordinator/placement/partition_owners.h"
+#include "partition/planner.h"
+
+namespace snapknn::coordinator {
+namespace {
+
+// A memory limit of at least this fraction of another counts as equal to it.
+constexpr double kMinEqualLimitRatio = 0.99;
+// A node may hold this share of its limit beside an even share of the rows, at no cost in capacity. It covers
+// the coordinator's state, uneven partitions, and the unused entries that removals leave in tables.
+constexpr double kOverheadShare = 0.1;
+// The overhead of the shards may take half of that, which a default shard count never exceeds.
+constexpr double kShardOverheadShare = kOverheadShare / 2;
+// Items of an unknown region may take this further share, so that a load does not stall just below the
+// capacity.
+constexpr double kUnreportedItemShare = 0.03;
+constexpr double kUnreportedItemDiskShare = 0.01;
+// The excess of a scratch file over the mean counts this many times. A quarter of the file may become gaps,
+// and a replan stores an eighth of the partitions twice.
+constexpr double kScratchExcessFactor = 1.5;
+// Compaction starts before the usable disk space is exhausted, because writes continue while it runs.
+constexpr double kCompactionStartShare = 0.8;
+// A heartbeat reports growth after the node's window, and after its own delay.
+constexpr Duration kReportDelay = kRequiredMemoryWindow + 1s;
+// A refused write may need more than the headroom that remains, so a refusal alone marks the cluster as full.
+constexpr Duration kShortageReportTime = 30s;
+constexpr std::string_view kNoUsageMessage =
+    "the coordinator is waiting for the memory and disk usage of the nodes";
+// Snapshots are paced once the change records have only this share of their budget left.
+constexpr double kPacedChangeShare = 0.25;
+
+// Returns the rows of the backlog that rounds have applied for certain. They belong to its first record.
+Backlog CountAppliedRows(const ClusterState& state) {
+  Backlog applied;
+  const pb::RecordProgress& progress = state.head.record_progress();
+  const auto row = state.log.rows.upper_bound(state.head.processed_position());
+  if (row == state.log.rows.end()) return applied;
+  for (uint64_t index = 0; const pb::LogEntry& entry : row->second.entries()) {
+    if (index++ < progress.entry_count()) {
+      applied.CountEntry(entry, 1);
+      continue;
+    }
+    // An entry does not count its deleted users. They follow the new rows of their own request.
+    if (entry.request_count() > 1 && state.GetLastDeletionPosition() >= entry.first_position()) break;
+    const uint64_t row_count =
+        entry.item_count() + entry.removal_count() + entry.user_count() + entry.exclusion_count();
+    const uint64_t remaining_count = row_count - std::min(row_count, progress.row_count());
+    applied.item_count += entry.item_count() - std::min(entry.item_count(), remaining_count);
+    applied.user_count += entry.user_count() - std::min(entry.user_count(), remaining_count);
+    break;
+  }
+  return applied;
+}
+
+uint64_t GetMedianLimit(const Capacity::UsagesByName& usages, uint64_t (pb::NodeStatus::*get_limit)() const) {
+  std::vector<uint64_t> limits;
+  for (const auto& [name, usage] : usages) limits.push_back((usage->*get_limit)());
+  const auto median = limits.begin() + limits.size() / 2;
+  std::ranges::nth_element(limits, median);
+  return *median;
+}
+
+bool HasSeveralRegions(const rpc::Topology& topology) {
+  return std::ranges::any_of(topology.GetPlans(),
+                             [](const pb::Plan* plan) { return plan->groups_size() != 1; });
+}
+
+bool IsSmallDisk(uint64_t limit_bytes, uint64_t median_bytes) {
+  return limit_bytes > 0 && limit_bytes < median_bytes / 2;
+}
+
+std::string DescribeSmallMemory(double share_bytes, uint64_t limit_bytes, uint64_t other_limit_bytes) {
+  return fmt::format(
+      "its share of the rows needs {}, but its --memory-limit of {} has room for {}. Raise it to the {} of "
+      "the other nodes",
+      FormatByteSize(share_bytes), FormatByteSize(limit_bytes),
+      FormatByteSize(ComputeRowMemoryLimit(limit_bytes)), FormatByteSize(other_limit_bytes));
+}
+
+}  // namespace
+
+void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes) {
+  if (!state_.topology) return;
+  usage_time_ = now;
+  if (now - last_shortage_time_ > kShortageReportTime) last_shortage_.clear();
+  if (now - refused_backlog_time_ > kShortageReportTime) refused_backlog_ = {};
+  required_memory_history_.emplace_back(now, EstimateRowBytes(config_, state_.head).required_memory);
+  while (now - required_memory_history_.front().first > kReportDelay) required_memory_history_.pop_front();
+  applied_item_history_.emplace_back(now, applied_item_count_);
+  while (now - applied_item_history_.front().first > kReportDelay) applied_item_history_.pop_front();
+  added_bytes_history_.emplace_back(now, state_.segments.GetAddedBytes());
+  // This period has at least two heartbeats.
+  while (now - added_bytes_history_.front().first > 0.4 * config_.failure_timeout)
+    added_bytes_history_.pop_front();
+  has_usage_ = !live_nodes.empty();
+  reports_ = std::move(live_nodes);
+  std::erase_if(reports_, [](const pb::NodeStatus& node) { return node.memory_limit_bytes() == 0; });
+  for (const pb::NodeStatus& node : reports_) disk_limits_by_name_[node.name()] = node.disk_limit_bytes();
+  resources_ = SumResources();
+}
+
+uint64_t Capacity::GetLastDiskLimit(const std::string& name) const {
+  const auto entry = disk_limits_by_name_.find(name);
+  if (entry != disk_limits_by_name_.end()) return entry->second;
+  return std::ranges::max_element(reports_, {}, &pb::NodeStatus::disk_limit_bytes)->disk_limit_bytes();
+}
+
+bool Capacity::EnsureUsage() const {
+  if (!has_usage_ && record_usage_) record_usage_();
+  return has_usage_ || !record_usage_;
+}
+
+double Capacity::GetCopyCount() const { return state_.topology->GetPlacement().schema().copy_count(); }
+
+Capacity::Resources Capacity::SumResources(std::string_view drained_name,
+                                           const UsagesByName& assumed_usages) const {
+  if (reports_.empty()) return {};
+  const rpc::Topology& topology = *state_.topology;
+  Resources resources;
+  // A node that has not reported to this coordinator yet is assumed to resemble one that has.
+  std::vector<const pb::NodeStatus*> reports_by_node(topology.GetPlacement().members_size(),
+                                                     &reports_.front());
+  for (const pb::NodeStatus& report : reports_) {
+    if (const rpc::NodeId node = topology.FindNode(report.name()); node != rpc::kNoNode)
+      reports_by_node[node] = &report;
+  }
+  for (const rpc::NodeId node : topology.GetLiveNodes()) {
+    resources.used_disk_bytes += reports_by_node[node]->disk_bytes();
+    resources.scratch_bytes += reports_by_node[node]->spilled_bytes();
+  }
+  size_t member_count = 0;
+  std::set<uint32_t> member_domains;
+  std::vector<const pb::NodeStatus*> nodes;
+  std::vector<const pb::NodeStatus*> row_holders;
+  DiskSizes member_limits;
+  DiskSizes limits;
+  DiskSizes free_sizes;
+  DiskSizes segment_limits;
+  for (rpc::NodeId node = 0; node < static_cast<rpc::NodeId>(reports_by_node.size()); ++node) {
+    if (topology.GetMember(node).is_draining() || topology.GetMember(node).name() == drained_name) continue;
+    ++member_count;
+    member_domains.insert(topology.GetDomainIndex(node));
+    const std::string& domain = topology.GetMember(node).failure_domain();
+    const auto assumed = assumed_usages.find(topology.GetMember(node).name());
+    const bool is_assumed = assumed != assumed_usages.end();
+    if (is_assumed ? assumed->second == nullptr : !topology.IsLive(node)) {
+      member_limits.AddDisk(domain, GetLastDiskLimit(is_assumed ? "" : topology.GetMember(node).name()));
+      continue;
+    }
+    const pb::NodeStatus& report = *nodes.emplace_back(is_assumed ? assumed->second : reports_by_node[node]);
+    if (!topology.GetMember(node).lacks_memory()) row_holders.push_back(&report);
+    const double limit_bytes = report.disk_limit_bytes();
+    member_limits.AddDisk(domain, limit_bytes);
+    limits.AddDisk(domain, limit_bytes);
+    free_sizes.AddDisk(domain, limit_bytes - report.disk_bytes());
+    segment_limits.AddDisk(domain, limit_bytes - report.spilled_bytes());
+  }
+  if (nodes.empty()) return {};
+  resources.node_count = nodes.size();
+  // A cluster that already lacks a node keeps no room for a second loss, so that the first stops no writes. A
+  // cluster of two nodes cannot continue without one.
+  const size_t lost_count = std::max<size_t>(member_count > 2, member_limits.GetMaxMinorityDiskCount());
+  resources.survives_domain_loss = lost_count > 1;
+  const double survivor_count = std::min(nodes.size(), member_count - lost_count);
+
+  if (row_holders.empty()) row_holders = nodes;
+  resources.row_holder_count = row_holders.size();
+  const double holder_count = std::min<double>(survivor_count, row_holders.size());
+  resources.surviving_holder_count = holder_count;
+  // The node `drained_name` still holds its rows.
+  const double row_bytes =
+      required_memory_history_.front().second / (row_holders.size() + !drained_name.empty());
+  const auto get_unusable_bytes = [&](const pb::NodeStatus* node) {
+    return std::max(0.0, node->required_memory_bytes() - kProcessBytes - row_bytes -
+                             kOverheadShare * node->memory_limit_bytes());
+  };
+  const pb::NodeStatus* fullest_node = std::ranges::min(row_holders, {}, [&](const pb::NodeStatus* node) {
+    return ComputeRowMemoryLimit(node->memory_limit_bytes()) - get_unusable_bytes(node);
+  });
+  resources.usable_memory_bytes = holder_count * ComputeRowMemoryLimit(fullest_node->memory_limit_bytes());
+  resources.unusable_memory_bytes = holder_count * get_unusable_bytes(fullest_node);
+  resources.fullest_node_name = fullest_node->name();
+  resources.memory_limit_bytes = fullest_node->memory_limit_bytes();
+  const auto get_headroom_bytes = [](const pb::NodeStatus* node) {
+    const double limit_bytes = node->memory_limit_bytes();
+    const double max_bytes =
+        ComputeRowMemoryLimit(limit_bytes) + kProcessBytes + kOverheadShare * limit_bytes;
+    return std::max(0.0, max_bytes - node->required_memory_bytes()) + kUnreportedItemShare * limit_bytes;
+  };
+  resources.node_headroom_bytes = get_headroom_bytes(std::ranges::min(row_holders, {}, get_headroom_bytes));
+  if (topology.GetPlacement().plan().groups_size() > 1 && row_holders.size() > 1) {
+    // A large region fills all nodes of its group, whereas the coordinator's state fills only one node.
+    std::array<const pb::NodeStatus*, 2> largest_nodes{};
+    std::ranges::partial_sort_copy(row_holders, largest_nodes, std::greater(),
+                                   &pb::NodeStatus::required_memory_bytes,
+                                   &pb::NodeStatus::required_memory_bytes);
+    const pb::NodeStatus* group_node = largest_nodes[topology.GetMinGroupSize() > 1 ? 1 : 0];
+    double mean_bytes = 0;
+    for (const pb::NodeStatus* node : row_holders) mean_bytes += node->required_memory_bytes();
+    mean_bytes /= row_holders.size();
+    resources.skew_memory_bytes =
+        std::min(resources.unusable_memory_bytes,
+                 holder_count * std::min(get_unusable_bytes(group_node),
+                                         group_node->required_memory_bytes() - mean_bytes));
+  }
+
+  // With three domains, a commit needs two (segments/copy_rule.h). The capacity counts on three, because
+  // writers use three if they can, and on the two that a loss leaves. Both include the members that are down,
+  // so that a loss stops no writes.
+  const size_t commit_domain_count = member_domains.size() >= 3 ? 2 : 1;
+  const size_t copy_count = GetCopyCount();
+  const size_t disk_count = resources.disk_count = std::max<size_t>(survivor_count, copy_count);
+  resources.disk_bytes = limits.ComputeCapacity(copy_count, commit_domain_count, disk_count);
+  if (commit_domain_count > 1)
+    resources.disk_bytes =
+        std::min(resources.disk_bytes, member_limits.ComputeCapacity(copy_count, copy_count));
+  // A skew follows the partitions, so it is no reason to replace a disk.
+  const bool counts_skew = assumed_usages.empty() && HasSeveralRegions(topology);
+  SetScratchLimits(nodes, survivor_count, counts_skew, resources);
+  if (counts_skew) {
+    const double lost_bytes = limits.ComputeCapacity(copy_count, commit_domain_count, disk_count) -
+                              segment_limits.ComputeCapacity(copy_count, commit_domain_count, disk_count);
+    resources.skew_disk_bytes = std::max(0.0, lost_bytes - resources.scratch_bytes);
+  }
+  if (resources.disk_bytes + 1 < limits.ComputeCapacity(copy_count, 1, disk_count))
+    resources.smallest_domain = limits.FindSmallestDomain();
+  if (const std::optional<std::string_view> domain = member_limits.FindLargestMinorityDomain();
+      domain && resources.survives_domain_loss) {
+    member_limits.RemoveDomain(*domain);
+    resources.disk_bytes =
+        std::min(resources.disk_bytes, member_limits.ComputeCapacity(copy_count, commit_domain_count));
+  }
+  resources.free_disk_bytes = free_sizes.ComputeCapacity(copy_count, commit_domain_count);
+  resources.max_segment_bytes = segment_limits.ComputeCapacity(copy_count, commit_domain_count);
+  return resources;
+}
+
+void Capacity::SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count,
+                                bool counts_skew, Resources& resources) {
+  // The demand already includes the share of a lost node.
+  const double mean_bytes = resources.scratch_bytes / survivor_count;
+  const auto get_skew_bytes = [&](const pb::NodeStatus* node) {
+    return counts_skew ? kScratchExcessFactor * std::max(0.0, node->spilled_bytes() - mean_bytes) : 0;
+  };
+  const pb::NodeStatus* fullest_node = std::ranges::min(nodes, {}, [&](const pb::NodeStatus* node) {
+    return kUsableDiskShare * node->disk_limit_bytes() - get_skew_bytes(node);
+  });
+  resources.max_scratch_bytes = survivor_count * fullest_node->disk_limit_bytes();
+  resources.skew_scratch_bytes = survivor_count * get_skew_bytes(fullest_node);
+  resources.fullest_disk_node_name = fullest_node->name();
+
+  const auto get_storage_bytes = [](const pb::NodeStatus* node) {
+    const double limit_bytes = node->disk_limit_bytes();
+    const double memory_bytes =
+        ComputeRowMemoryLimit(node->memory_limit_bytes()) + kProcessBytes - node->resident_bytes();
+    return std::max(0.0, memory_bytes) + std::max(0.0, kUsableDiskShare * limit_bytes - node->disk_bytes()) +
+           kUnreportedItemDiskShare * limit_bytes;
+  };
+  resources.node_storage_bytes =
+      std::max(1.0, get_storage_bytes(std::ranges::min(nodes, {}, get_storage_bytes)));
+}
+
+// The first plan that knows any ball is limited by ComputeMaxBallCopies, so one copy suffices until then. A
+// plan that exists already may have the copies of a square grid, but only one per region.
+double Capacity::EstimateBallCopies() const {
+  const pb::SnapshotRecord& totals = state_.head.totals();
+  const double list_count = totals.user_count() - state_.head.pending_search_count();
+  if (list_count > 0) return totals.ball_copy_count() / list_count;
+  const pb::Plan& plan = state_.topology->GetPlacement().plan();
+  return plan.ball_count() == 0 ? 1 : std::min<double>(std::sqrt(resources_.node_count), plan.groups_size());
+}
+
+RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copies) const {
+  pb::Head future;
+  pb::SnapshotRecord& totals = *future.mutable_totals() = state_.head.totals();
+  const Backlog applied = backlog.entry_count > 0 ? CountAppliedRows(state_) : Backlog();
+  const uint64_t user_count = backlog.user_count - std::min(backlog.user_count, applied.user_count);
+  const uint64_t item_count = backlog.item_count - std::min(backlog.item_count, applied.item_count);
+  totals.set_user_count(totals.user_count() + user_count);
+  totals.set_item_count(std::max<uint64_t>(totals.item_count() + item_count, GetListLength(config_)));
+  totals.set_ball_copy_count(static_cast<uint64_t>(totals.user_count() * ball_copies));
+  return EstimateRowBytes(config_, future);
+}
+
+double Capacity::ComputeMaxBallCopies() const {
+  if (resources_.node_count == 0) return std::numeric_limits<double>::infinity();
+  // A further index and the buffers of the move take about this much per node, whatever the limit is.
+  constexpr double kReservedNodeBytes = 10e6;
+  const double reserved_bytes =
+      kReservedNodeBytes * resources_.row_holder_count +
+      std::max(resources_.unusable_memory_bytes - std::max(0.0, resources_.skew_memory_bytes),
+               SumExcessShardBytes(resources_, {}));
+  const auto do_copies_fit = [&](double ball_copies) {
+    const RowBytes rows = EstimateFutureBytes({}, ball_copies);
+    if (rows.required_memory >= resources_.usable_memory_bytes) return false;
+    if (ball_copies <= EstimateBallCopies()) return true;
+    return rows.required_memory + reserved_bytes < resources_.usable_memory_bytes &&
+           EstimatePeakDiskBytes(rows, resources_.usable_memory_bytes, resources_.disk_count,
+                                 GetCopyCount()) < kUsableDiskShare * resources_.disk_bytes;
+  };
+  double ball_copies = state_.topology->GetLiveNodes().size();
+  while (ball_copies > 1 && !do_copies_fit(ball_copies)) ball_copies *= 0.95;
+  return std::max({1.0, ball_copies, DoBallCopiesExceedMemory() ? 1 : EstimateBallCopies()});
+}
+
+bool Capacity::DoBallCopiesExceedMemory() const {
+  // Below this mean, a plan would lose its regions for little memory.
+  constexpr double kMinBallCopies = 1.1;
+  const double ball_copies = EstimateBallCopies();
+  return resources_.node_count > 0 && ball_copies > kMinBallCopies &&
+         EstimateFutureBytes({}, ball_copies).required_memory >= resources_.usable_memory_bytes;
+}
+
+double Capacity::ComputeMaxPartitionRows(double tolerance_share) const {
+  // The required memory must leave this much of a small limit to the buffers and to the monitor's margin.
+  constexpr double kMinFreeBytes = 31e6;
+  constexpr double kMinToleranceShare = 0.04;
+  if (resources_.node_count == 0) return std::numeric_limits<double>::infinity();
+  const pb::SnapshotRecord& totals = state_.head.totals();
+  const double row_bytes = partition::GetIndexRowBytes(config_.space);
+  const double limit_bytes = resources_.memory_limit_bytes;
+  const double room_bytes = ComputeRowMemoryLimit(limit_bytes);
+  const double tolerance_bytes = std::clamp(limit_bytes - kMinFreeBytes - kProcessBytes - room_bytes,
+                                            kMinToleranceShare * limit_bytes, kOverheadShare * limit_bytes);
+  // One region gives each node this many rows, and no plan gives every node fewer.
+  const double min_row_count =
+      static_cast<double>(totals.item_count() + totals.removed_item_count() + totals.user_count()) /
+      resources_.row_holder_count;
+  const double spare_bytes =
+      room_bytes - EstimateFutureBytes({}, 1).required_memory / resources_.row_holder_count;
+  return min_row_count + (std::max(0.0, spare_bytes) + tolerance_share * tolerance_bytes) / row_bytes;
+}
+
+MemorySkew Capacity::MeasureMemorySkew() const {
+  constexpr double kMinSkewShare = 0.05;
+  // Writes continue during a replan that starts at this share of the capacity.
+  constexpr double kNearlyFullShare = 0.9;
+  if (resources_.node_count == 0) return {};
+  const Demand demand = GetMemoryDemand(resources_, {});
+  const Demand disk = GetDiskDemand(resources_, {});
+  const bool is_disk_uneven = disk.skew_bytes > kMinSkewShare * disk.available_bytes;
+  const bool is_disk_nearly_full =
+      disk.needed_bytes >= kNearlyFullShare * disk.available_bytes || !last_shortage_.empty();
+  return {
+      .is_uneven = resources_.skew_memory_bytes > kMinSkewShare * demand.available_bytes || is_disk_uneven,
+      .is_nearly_full = demand.needed_bytes >= kNearlyFullShare * demand.available_bytes ||
+                        (is_disk_uneven && is_disk_nearly_full) ||
+                        (!last_shortage_.empty() && is_last_shortage_of_memory_),
+      .min_row_count =
+          kOverheadShare * resources_.memory_limit_bytes / partition::GetIndexRowBytes(config_.space)};
+}
+
+Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const Backlog& backlog) const {
+  return {EstimateFutureBytes(backlog, EstimateBallCopies()).required_memory +
+              std::max(resources.unusable_memory_bytes, SumExcessShardBytes(resources, backlog)),
+          resources.usable_memory_bytes};
+}
+
+const Capacity::SegmentSizes& Capacity::GetSegmentSizes() const {
+  const uint64_t retained_round = state_.head.retained_round();
+  const std::array key = {state_.head.round().number(), retained_round, state_.GetShardSegmentBytes()};
+  if (key != segment_sizes_.key) {
+    segment_sizes_ = {key, EstimateCompactedBytes(config_, state_, retained_round),
+                      SumPendingCheckpointBytes(state_, retained_round)};
+  }
+  return segment_sizes_;
+}
+
+double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Backlog& backlog,
+                                           double min_compaction_bytes) const {
+  const RowBytes rows = EstimateFutureBytes(backlog, EstimateBallCopies());
+  const double new_row_bytes = rows.checkpoints - EstimateRowBytes(config_, state_.head).checkpoints;
+  const double growth_bytes = std::max<double>(backlog.byte_count, new_row_bytes) + rows.stored_growth;
+  // A pending checkpoint either replaces segments or can be deleted, so it is part of the compaction's room.
+  const SegmentSizes& sizes = GetSegmentSizes();
+  const double compaction_bytes =
+      GetCompactionStepShare(resources.disk_count) * (sizes.compacted_bytes + growth_bytes) -
+      sizes.pending_checkpoint_bytes;
+  const double scratch_growth =
+      EstimatePeakScratchBytes(rows, resources.usable_memory_bytes) - resources.scratch_bytes;
+  return growth_bytes * GetCopyCount() + std::max(min_compaction_bytes, compaction_bytes * GetCopyCount()) +
+         std::max(0.0, scratch_growth);
+}
+
+double Capacity::EstimateFuturePeakDiskBytes(const Resources& resources, const Backlog& backlog) const {
+  return EstimatePeakDiskBytes(EstimateFutureBytes(backlog, EstimateBallCopies()),
+                               resources.usable_memory_bytes, resources.disk_count, GetCopyCount());
+}
+
+double Capacity::GetChangeRecordBytes() const {
+  return state_.changes.segment_bytes + kDiskBlockBytes * state_.changes.segment_count;
+}
+
+// The other half of the headroom is left to the inserts.
+double Capacity::ComputeChangeRecordBudget(const Backlog& backlog) const {
+  if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
+  const double headroom_bytes =
+      kUsableDiskShare * resources_.disk_bytes - EstimateFuturePeakDiskBytes(resources_, backlog);
+  // The segments' headers and padding take a part of the unusable share.
+  const double overhead_bytes =
+      std::max(kReservedChangeRecordCount * kDiskBlockBytes,
+               0.2 * (1 - kUsableDiskShare) * resources_.disk_bytes / GetCopyCount());
+  return EstimateFutureBytes(backlog).change_records + overhead_bytes +
+         std::max(0.0, headroom_bytes) / 2 / GetCopyCount();
+}
+
+// At this pace, the records of one retention period take the last part of the budget. The reserved room makes
+// the longest delay suffice even if every user changes.
+Duration Capacity::ComputeSnapshotDelay(double added_record_bytes, const Backlog& backlog) const {
+  const double budget_bytes = ComputeChangeRecordBudget(backlog);
+  if (GetChangeRecordBytes() <= (1 - kPacedChangeShare) * budget_bytes) return {};
+  const double budget_share = std::min(added_record_bytes / budget_bytes, 1 / kReservedChangeRecordCount);
+  return std::chrono::duration_cast<Duration>(kRetentionPeriod * budget_share / kPacedChangeShare);
+}
+
+bool Capacity::DoRowsExceedDisks(const Backlog& backlog) const {
+  const double reserved_bytes = EstimateFutureBytes(backlog).change_records * GetCopyCount();
+  return resources_.disk_bytes > 0 && EstimateFuturePeakDiskBytes(resources_, backlog) - reserved_bytes >
+                                          resources_.max_segment_bytes + resources_.scratch_bytes;
+}
+
+bool Capacity::MaySnapshotsStop(const Backlog& backlog) const {
+  if (HasRoomForRound(backlog)) return false;
+  // While a second version of all shards fits, the usual snapshots do too.
+  return failed_round_ > state_.head.round().number() ||
+         (state_.FindPendingSnapshot() != nullptr && DoRowsExceedDisks(backlog) &&
+          GetUnreferencedSegmentBytes() < state_.GetShardSegmentBytes());
+}
+
+Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backlog& backlog) const {
+  const double peak_bytes = EstimateFuturePeakDiskBytes(resources, backlog);
+  // New data must leave the reserves alone. It exists twice, since a round writes its deltas before it
+  // deletes the log.
+  const double used_bytes =
+      std::max(resources.used_disk_bytes, resources.scratch_bytes + ComputeReferencedDiskBytes());
+  const double measured_bytes = used_bytes + backlog.byte_count * GetCopyCount() +
+                                EstimateRequiredFreeBytes(resources, backlog, kDiskReserveShare * used_bytes);
+  const Demand total{std::max(peak_bytes, measured_bytes) + resources.skew_disk_bytes,
+                     kUsableDiskShare * resources.disk_bytes, resources.skew_disk_bytes};
+  const Demand scratch{EstimatePeakScratchBytes(EstimateFutureBytes(backlog, EstimateBallCopies()),
+                                                resources.usable_memory_bytes) +
+                           resources.skew_scratch_bytes,
+                       kUsableDiskShare * resources.max_scratch_bytes, resources.skew_scratch_bytes,
+                       /*is_for_scratch_files=*/true};
+  return scratch.needed_bytes * total.available_bytes > total.needed_bytes * scratch.available_bytes ? scratch
+                                                                                                     : total;
+}
+
+std::string Capacity::DescribeShortage(const Resources& resources, const Backlog& backlog) const {
+  if (resources.node_count == 0) return "";
+  const auto describe_demand = [&](const Demand& demand, std::string_view resource, std::string_view flag) {
+    return fmt::format(
+        "not enough {}: the data needs {}, but {} is usable if the cluster is to survive the loss of a {}. "
+        "{} nodes, or raise {}",
+        resource, FormatByteSize(demand.needed_bytes), FormatByteSize(demand.available_bytes),
+        resources.survives_domain_loss ? "failure domain" : "node",
+        MaySnapshotsStop(backlog) ? "Add" : "Remove items or users, add", flag);
+  };
+  if (const Demand memory = GetMemoryDemand(resources, backlog); memory.IsShort()) {
+    return describe_demand(
+        memory, resources.unusable_memory_bytes > 0 ? "memory on " + resources.fullest_node_name : "memory",
+        "--memory-limit");
+  }
+  const Demand disk = GetDiskDemand(resources, backlog);
+  if (!disk.IsShort()) return "";
+  if (disk.is_for_scratch_files)
+    return describe_demand(disk, "disk space for spilled rows on " + resources.fullest_disk_node_name,
+                           "--disk-limit");
+  const std::optional<std::string>& domain = resources.smallest_domain;
+  std::string shortage = describe_demand(
+      disk, domain ? fmt::format("disk space in the failure domain '{}'", *domain) : "disk space",
+      "--disk-limit");
+  const double change_bytes = state_.changes.segment_bytes * GetCopyCount();
+  if (change_bytes > EstimateFutureBytes(backlog, 1).change_records * GetCopyCount() +
+                         (1 - kUsableDiskShare) * resources.disk_bytes) {
+    shortage += fmt::format(". The records of KNN.CHANGES take {}, which a longer snapshot interval reduces",
+                            FormatByteSize(change_bytes));
+  }
+  return shortage;
+}
+
+void Capacity::RequireHeadroomForDrain(std::string_view name, const Backlog& backlog,
+                                       const UsagesByName& absent_usages) const {
+  // The data of a node that is down or draining has to fit on the others in any case.
+  const rpc::NodeId node = state_.topology->FindNode(name);
+  if (!state_.topology->IsLive(node) || state_.topology->GetMember(node).is_draining()) return;
+  if (!EnsureUsage()) throw Error(ErrorCode::kTryAgain, "{}", kNoUsageMessage);
+  const Resources resources = SumResources(name);
+  std::string shortage = DescribeShortage(resources, backlog);
+  // The copies would need the disks of the absent members, including those that are quarantined for their
+  // size.
+  if (shortage.empty() && resources.node_count < GetCopyCount()) {
+    const Resources all_resources = SumResources(name, absent_usages);
+    if (all_resources.node_count > 0 && GetDiskDemand(all_resources, backlog).IsShort())
+      shortage = DescribeShortage(all_resources, backlog);
+  }
+  if (!shortage.empty()) throw Error(ErrorCode::kInvalid, "draining '{}' would leave {}", name, shortage);
+}
+
+void Capacity::RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const {
+  if (!state_.topology || memory_limit_bytes == 0) return;
+  // A member's disk may be needed, whatever its memory is.
+  const rpc::NodeId node = state_.topology->FindNode(name);
+  if (node != rpc::kNoNode && !state_.topology->GetMember(node).is_retired()) return;
+  // The new node is the one whose loss the cluster keeps room for.
+  const auto survivor_count =
+      std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining);
+  const double share_bytes = EstimateMemoryShareBytes(survivor_count, memory_limit_bytes);
+  if (share_bytes < ComputeRowMemoryLimit(memory_limit_bytes)) return;
+  if (!EnsureUsage() || reports_.empty()) throw Error(ErrorCode::kTryAgain, "{}", kNoUsageMessage);
+  // A full cluster must be able to grow, also by machines whose default limits differ slightly.
+  const uint64_t min_limit_bytes =
+      std::ranges::min(reports_, {}, &pb::NodeStatus::memory_limit_bytes).memory_limit_bytes();
+  if (memory_limit_bytes >= kMinEqualLimitRatio * min_limit_bytes) return;
+  throw Error(ErrorCode::kInvalid, "'{}' cannot join: {}", name,
+              DescribeSmallMemory(share_bytes, memory_limit_bytes, min_limit_bytes));
+}
+
+void Capacity::RequireMemoryToUndrain(std::string_view name, uint64_t memory_limit_bytes) const {
+  const rpc::Topology& topology = *state_.topology;
+  if (topology.GetMember(topology.FindNode(name)).is_retired()) {
+    RequireMemoryToJoin(name, memory_limit_bytes);
+    return;
+  }
+  // The process stays live, so neither a quarantine nor `lacks_memory` would keep shards off it.
+  const std::vector<rpc::NodeId> holders = ListEligibleNodes(topology.GetPlacement());
+  uint64_t min_limit_bytes = std::numeric_limits<uint64_t>::max();
+  for (const rpc::NodeId node : holders)
+    min_limit_bytes = std::min(min_limit_bytes, topology.GetMember(node).memory_limit_bytes());
+  if (memory_limit_bytes == 0 || memory_limit_bytes >= kMinEqualLimitRatio * min_limit_bytes) return;
+  const double share_bytes = EstimateMemoryShareBytes(holders.size(), memory_limit_bytes);
+  if (share_bytes < ComputeRowMemoryLimit(memory_limit_bytes)) return;
+  throw Error(ErrorCode::kInvalid, "the drain of '{}' cannot be cancelled: {}", name,
+              DescribeSmallMemory(share_bytes, memory_limit_bytes, min_limit_bytes));
+}
+
+double Capacity::EstimateMemoryShareBytes(size_t node_count, double limit_bytes) const {
+  // Every node holds all hot items.
+  const double hot_bytes = state_.head.totals().hot_item_count() * partition::GetIndexRowBytes(config_.space);
+  return EstimateFutureBytes({}).required_memory / node_count +
+         EstimateExcessShardBytes(node_count, limit_bytes, {}) +
+         std::max(0.0, hot_bytes - kOverheadShare * limit_bytes);
+}
+
+double Capacity::EstimateExcessShardBytes(double node_count, double limit_bytes,
+                                          const Backlog& backlog) const {
+  const double copy_bytes = EstimateShardOverheadBytes(
+      state_.topology->GetShardCount(), state_.head.totals().user_count() + backlog.user_count);
+  // A single node has no backups.
+  return std::max(0.0, copy_bytes * std::min(1.0, 2 / node_count) - kShardOverheadShare * limit_bytes);
+}
+
+double Capacity::SumExcessShardBytes(const Resources& resources, const Backlog& backlog) const {
+  return resources.surviving_holder_count *
+         EstimateExcessShardBytes(resources.surviving_holder_count, resources.memory_limit_bytes, backlog);
+}
+
+std::string Capacity::DescribeLowLimit(std::string_view name, const UsagesByName& usages) const {
+  if (const uint64_t disk_bytes = usages.at(name)->disk_limit_bytes();
+      resources_.node_count > 0 &&
+      IsSmallDisk(disk_bytes, GetMedianLimit(usages, &pb::NodeStatus::disk_limit_bytes))) {
+    const double scratch_bytes =
+        EstimatePeakScratchBytes(EstimateFutureBytes({}), resources_.usable_memory_bytes) /
+        (resources_.node_count + 1);
+    if (scratch_bytes > kUsableDiskShare * disk_bytes) {
+      return fmt::format(
+          "its spilled rows may need {}, but it has {} of disk space. Free space there, or raise its "
+          "--disk-limit",
+          FormatByteSize(scratch_bytes), FormatByteSize(disk_bytes));
+    }
+  }
+  if (state_.topology->FindNode(name) == rpc::kNoNode) return "";  // RequireMemoryToJoin has checked it.
+  const uint64_t limit_bytes = usages.at(name)->memory_limit_bytes();
+  const double share_bytes = EstimateMemoryShareBytes(
+      std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining),
+      limit_bytes);
+  if (limit_bytes == 0 || share_bytes < ComputeRowMemoryLimit(limit_bytes)) return "";
+  const uint64_t median_bytes = GetMedianLimit(usages, &pb::NodeStatus::memory_limit_bytes);
+  if (limit_bytes >= kMinEqualLimitRatio * median_bytes) return "";
+  return DescribeSmallMemory(share_bytes, limit_bytes, median_bytes);
+}
+
+std::vector<std::string_view> Capacity::FindUndersizedDisks(const UsagesByName& usages,
+                                                            const Backlog& backlog) {
+  if (usages.empty() || resources_.node_count == 0) return {};
+  const uint64_t median_bytes = GetMedianLimit(usages, &pb::NodeStatus::disk_limit_bytes);
+  std::vector<std::string_view> names;
+  UsagesByName assumed_usages;
+  for (const auto& [name, usage] : usages) {
+    if (!IsSmallDisk(usage->disk_limit_bytes(), median_bytes)) continue;
+    const rpc::NodeId node = state_.topology->FindNode(name);
+    if (node == rpc::kNoNode || state_.topology->GetMember(node).is_draining()) continue;
+    names.push_back(name);
+    assumed_usages[name] = usage;
+  }
+  std::ranges::stable_sort(names, {},
+                           [&](std::string_view name) { return usages.at(name)->disk_limit_bytes(); });
+  // Many small disks are a property of the machines, and no fault. The limit also bounds the time.
+  constexpr size_t kMaxCount = 8;
+  size_t best_count = 0;
+  double initial_memory_bytes = 0;
+  double best_share = std::numeric_limits<double>::infinity();
+  for (size_t count = 0; !names.empty() && count <= std::min(names.size(), kMaxCount) && best_share >= 1;
+       ++count) {
+    if (count > 0) assumed_usages[names[count - 1]] = nullptr;
+    const Resources resources = SumResources("", assumed_usages);
+    if (resources.node_count < GetCopyCount()) break;
+    // The memory capacity allows for some lost nodes, so only further ones can be the cause of a shortage.
+    if (count == 0) initial_memory_bytes = resources.usable_memory_bytes;
+    if (resources.usable_memory_bytes < 0.99 * initial_memory_bytes &&
+        GetMemoryDemand(resources, backlog).IsShort())
+      break;
+    // Refusals keep the stored data just below the capacity.
+    const Demand demand =
+        GetDiskDemand(resources, std::ranges::max(backlog, refused_backlog_, {}, &Backlog::byte_count));
+    if (demand.IsShort() && demand.needed_bytes >= 0.8 * best_share * demand.available_bytes) continue;
+    best_count = count;
+    best_share = demand.needed_bytes / demand.available_bytes;
+  }
+  names.resize(best_count);
+  // Their sizes must not limit their failure domains either.
+  for (const std::string_view name : names) disk_limits_by_name_.erase(std::string(name));
+  return names;
+}
+
+void Capacity::RequireHeadroom(const Backlog& backlog) {
+  if (!EnsureUsage()) throw Error(ErrorCode::kBusy, "{}", kNoUsageMessage);
+  last_shortage_ = DescribeShortage(resources_, backlog);
+  last_shortage_time_ = usage_time_;
+  if (last_shortage_.empty()) return;
+  is_last_shortage_of_memory_ = GetMemoryDemand(resources_, backlog).IsShort();
+  if (!is_last_shortage_of_memory_) {
+    refused_backlog_ = backlog;
+    refused_backlog_time_ = usage_time_;
+  }
+  throw Error(ErrorCode::kBusy, "{}", last_shortage_);
+}
+
+double Capacity::GetGroupMemoryShare(uint64_t item_count) const {
+  if (resources_.node_count == 0 || !HasSeveralRegions(*state_.topology)) return 0;
+  pb::Head head;
+  head.mutable_totals()->set_item_count(item_count);
+  return EstimateRowBytes(config_, head).required_memory / state_.topology->GetMinGroupSize() /
+         resources_.node_headroom_bytes;
+}
+
+double Capacity::GetGroupShare(uint64_t item_count) const {
+  if (resources_.node_count == 0 || !HasSeveralRegions(*state_.topology)) return 0;
+  pb::Head head;
+  head.mutable_totals()->set_item_count(item_count);
+  const RowBytes rows = EstimateRowBytes(config_, head);
+  // Required memory displaces cached rows. Each vector is stored once by its group and once by its shard.
+  const double node_bytes = (rows.required_memory + rows.checkpoints) / state_.topology->GetMinGroupSize() +
+                            rows.checkpoints / resources_.node_count;
+  return std::max(GetGroupMemoryShare(item_count), node_bytes / resources_.node_storage_bytes);
+}
+
+uint64_t Capacity::CountUnreportedItems() const {
+  return applied_item_count_ - (applied_item_history_.empty() ? 0 : applied_item_history_.front().second);
+}
+
+std::string Capacity::DescribeBlockedReclamation() const {
+  if (!IsCompactionDue()) return "";
+  const pb::Head& head = state_.head;
+  if (head.has_export_round() && head.export_round() < state_.GetOldestReadableSnapshot().round().number())
+    return "an export, a backup or a verification keeps the segments of an old snapshot";
+  if (resources_.free_disk_bytes < 2 * EstimateShardDiskBytes())
+    return "the disks have no room for a checkpoint. Free disk space, add nodes, or raise --disk-limit";
+  if (state_.GetSnapshotInterval(config_) == 0s && state_.FindPendingSnapshot() == nullptr)
+    return "obsolete segments are deleted two snapshots later, and the interval is 0. Request snapshots";
+  return "";
+}
+
+void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const {
+  if (resources_.node_count == 0) return;
+  const Demand memory = GetMemoryDemand(resources_, backlog);
+  status.set_memory_headroom_bytes(static_cast<int64_t>(memory.available_bytes - memory.needed_bytes));
+  status.set_memory_capacity_used(memory.needed_bytes / memory.available_bytes);
+  const Demand disk = GetDiskDemand(resources_, backlog);
+  status.set_disk_headroom_bytes(static_cast<int64_t>(disk.available_bytes - disk.needed_bytes));
+  status.set_disk_capacity_used(disk.needed_bytes / disk.available_bytes);
+  const std::string shortage =
+      last_shortage_.empty() ? DescribeShortage(resources_, backlog) : last_shortage_;
+  if (!shortage.empty()) status.add_problems("the cluster is full, and has " + shortage);
+  if (const std::string cause = DescribeBlockedReclamation(); !cause.empty())
+    status.add_problems("the reclamation of disk space is blocked, because " + cause);
+  if (MaySnapshotsStop(backlog)) {
+    status.add_problems(fmt::format(
+        "snapshots may stop for lack of disk space: a round may need {}, but {} is free. "
+        "Removals free nothing before the pending snapshots are published. Add nodes, or raise --disk-limit",
+        FormatByteSize(EstimateRequiredFreeBytes(resources_, backlog)),
+        FormatByteSize(GetFreeSegmentBytes() * GetCopyCount())));
+  }
+}
+
+double Capacity::EstimateSpareMemory() const {
+  if (resources_.node_count == 0) return 0;
+  const RowBytes rows = EstimateFutureBytes({}, EstimateBallCopies());
+  return resources_.usable_memory_bytes / 2 - rows.required_memory - rows.spillable_memory;
+}
+
+double Capacity::ComputeReferencedDiskBytes() const {
+  const double segment_bytes = state_.GetShardSegmentBytes() + state_.log.segment_bytes +
+                               state_.changes.segment_bytes + state_.token_runs.segment_bytes +
+                               state_.placement.segment_bytes;
+  return segment_bytes * GetCopyCount();
+}
+
+double Capacity::ComputeUnreferencedDiskBytes() const {
+  return std::max(0.0, resources_.max_segment_bytes - ComputeReferencedDiskBytes());
+}
+
+double Capacity::GetFreeSegmentBytes() const {
+  if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
+  const double unreported_bytes = state_.segments.GetAddedBytes() - added_bytes_history_.front().second;
+  return std::clamp(resources_.free_disk_bytes / GetCopyCount() - unreported_bytes, 0.0,
+                    ComputeUnreferencedDiskBytes() / GetCopyCount());
+}
+
+bool Capacity::HasUndeletedSegments() const {
+  return GetFreeSegmentBytes() * GetCopyCount() < 0.9 * ComputeUnreferencedDiskBytes();
+}
+
+bool Capacity::HasRoomForRound(const Backlog& backlog) const {
+  return !EnsureUsage() || resources_.disk_bytes == 0 ||
+         GetFreeSegmentBytes() * GetCopyCount() >= EstimateRequiredFreeBytes(resources_, backlog);
+}
+
+double Capacity::GetLogShare(const Backlog& backlog) const {
+  if (resources_.disk_bytes == 0 || !GetDiskDemand(resources_, backlog).IsShort()) return 0;
+  return backlog.byte_count * GetCopyCount() / ((1 - kUsableDiskShare) * resources_.disk_bytes);
+}
+
+double Capacity::GetSpareDiskBytes() const {
+  if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
+  return kCompactionStartShare * resources_.disk_bytes - resources_.used_disk_bytes -
+         EstimateRequiredFreeBytes(resources_, {});
+}
+
+bool Capacity::HasRoomForAllShards() const {
+  return GetSpareDiskBytes() > state_.GetShardSegmentBytes() * GetCopyCount();
+}
+
+bool Capacity::IsDiskSpaceShort() const { return GetSpareDiskBytes() <= 0; }
+
+bool Capacity::IsCompactionDue() const { return IsDiskSpaceShort() && HasGarbage(); }
+
+bool Capacity::HasGarbage() const {
+  const double live_bytes = EstimateRowBytes(config_, state_.head).checkpoints;
+  const bool has_deltas = state_.GetShardSegmentBytes() > state_.checkpoints.segment_bytes ||
+                          std::ranges::any_of(state_.checkpoints.rows, [](const auto& row) {
+                            return !row.second.delta_rounds().empty();
+                          });
+  return has_deltas && state_.GetShardSegmentBytes() > (1 + kMinGarbageShare) * live_bytes;
+}
+
+double Capacity::EstimateShardDiskBytes() const {
+  return std::max(1.0, EstimateRowBytes(config_, state_.head).checkpoints * GetCopyCount() /
+                           state_.topology->GetShardCount());
+}
+
+size_t Capacity::CountAllowedCheckpoints() const {
+  const double shard_count = state_.topology->GetShardCount();
+  if (resources_.disk_bytes == 0) return shard_count;
+  const double shard_bytes = EstimateShardDiskBytes();
+  // A checkpoint replaces nothing while an older snapshot is readable.
+  const double pending_count = std::ranges::count_if(state_.checkpoints.rows, [&](const auto& row) {
+    return row.second.round() > state_.head.retained_round();
+  });
+  // The nodes report their usage with a delay, so one call takes only half of any space.
+  const double spare_count = GetSpareDiskBytes() / 2 / shard_bytes;
+  const double count = std::max(
+      spare_count, std::ceil(GetCompactionStepShare(state_.topology->GetLiveNodes().size()) * shard_count) -
+                       pending_count);
+  return static_cast<size_t>(
+      std::clamp(count, 0.0, std::min(shard_count, resources_.free_disk_bytes / 2 / shard_bytes)));
+}
+
+}  // namespace snapknn::coordinator

@@ -1,0 +1,238 @@
+// Decides whether the cluster can take more data, and still have the memory and the disk space to lose a
+// node or a failure domain. docs/limits.md describes the rules.
+//
+// The demand follows from the counts of the live rows. The nodes' measurements only add what the model cannot
+// explain, so memory that removals have left for reuse does not count as data.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/runtime.h"
+#include "coordinator/models/resource_model.h"
+#include "coordinator/placement/memory_skew_trigger.h"
+#include "coordinator/state/backlog.h"
+#include "coordinator/state/cluster_state.h"
+
+namespace snapknn::coordinator {
+
+class Capacity {
+ public:
+  // `config` and `state` must outlive this object. `record_usage` must call RecordUsage. It runs before a
+  // decision for which no usage is recorded yet, as at the start of a term.
+  Capacity(const ClusterConfig& config, const ClusterState& state, std::function<void()> record_usage = {})
+      : config_(config), state_(state), record_usage_(std::move(record_usage)) {}
+
+  // Takes the name and the latest reported usage of each live node. Call it several times per second.
+  void RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes);
+
+  // Throws Error(kBusy), naming the resource, if the cluster has no room for `backlog`. Takes constant time.
+  void RequireHeadroom(const Backlog& backlog);
+  // Returns the memory of `item_count` further items over the room of the fullest node, if all of them belong
+  // to its region. It is 0 with one region, whose items are spread evenly.
+  double GetGroupMemoryShare(uint64_t item_count) const;
+  // Returns the larger of that, and the same share for their vectors, which may spill to the node's disk.
+  double GetGroupShare(uint64_t item_count) const;
+  void RecordAppliedItems(uint64_t item_count) { applied_item_count_ += item_count; }
+  // Returns how many of those the reports of the nodes may not include yet.
+  uint64_t CountUnreportedItems() const;
+  // The newest usage of each process, by the name of its node.
+  using UsagesByName = std::map<std::string_view, const pb::NodeStatus*>;
+  // Throws Error(kInvalid) if the cluster would be full after a drain of the node `name`, and
+  // Error(kTryAgain) if that is not known yet. `absent_usages` has the last usage of nodes that are not live.
+  void RequireHeadroomForDrain(std::string_view name, const Backlog& backlog,
+                               const UsagesByName& absent_usages = {}) const;
+  // Throws Error(kInvalid) if `name` is a new node whose even share of the rows exceeds its memory, and whose
+  // limit is below that of the others.
+  void RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const;
+  // The same check for the draining or drained member `name`.
+  void RequireMemoryToUndrain(std::string_view name, uint64_t memory_limit_bytes) const;
+  // Returns why a process of `name` that is not live must not take its share with its limits, or an empty
+  // string.
+  std::string DescribeLowLimit(std::string_view name, const UsagesByName& usages) const;
+  // Returns the members whose disks are so much smaller than the others' that the cluster is full with them,
+  // and has more room without them. A write that was recently refused for disk space counts as stored.
+  std::vector<std::string_view> FindUndersizedDisks(const UsagesByName& usages, const Backlog& backlog);
+  // Also adds the problems of a full cluster, and of disk space that cannot be reclaimed.
+  void DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const;
+
+  // Assumes that `backlog` has only new IDs, and that every user has been searched and has a full list.
+  RowBytes EstimateFutureBytes(const Backlog& backlog) const {
+    return EstimateFutureBytes(backlog, EstimateBallCopies());
+  }
+
+  // Returns how far all rows, spillable ones included, are below half of the memory capacity. The planner may
+  // spend this on ball copies. It may be negative, and is 0 if no node has reported a limit.
+  double EstimateSpareMemory() const;
+  // Returns the mean copies of a ball with which all users fit. It is at least the present mean, unless
+  // DoBallCopiesExceedMemory.
+  double ComputeMaxBallCopies() const;
+  // Returns whether the rows do not fit into the memory once every ball has the present mean of the copies,
+  // and fewer regions would need less. Removals widen the balls, and pass no admission.
+  bool DoBallCopiesExceedMemory() const;
+  // Returns the items and balls for which the partitions of one node have room once all users are searched.
+  // It includes `tolerance_share` of the memory that an uneven share may take beyond the capacity.
+  double ComputeMaxPartitionRows(double tolerance_share) const;
+  MemorySkew MeasureMemorySkew() const;
+
+  // Returns whether the disks have room for the largest round that `backlog` and the next cutoff can cause,
+  // and for a compaction after it.
+  bool HasRoomForRound(const Backlog& backlog) const;
+  // Returns whether the rows alone need more than all live disks, so that no compaction can make that room.
+  bool DoRowsExceedDisks(const Backlog& backlog) const;
+  // Returns the size of `backlog` over the disk space that a full cluster keeps for the log of removals, or 0
+  // if the cluster has headroom. A longer log would take the room of the rounds that consume it.
+  double GetLogShare(const Backlog& backlog) const;
+  // Records that `round` has failed without that room, for the status.
+  void RecordFailedRound(uint64_t round) { failed_round_ = round; }
+  // Returns the size of one copy of the further segments that fit on the live nodes.
+  double GetFreeSegmentBytes() const;
+  // Returns the same once the nodes have deleted all segments that the metadata does not refer to.
+  double GetUnreferencedSegmentBytes() const { return ComputeUnreferencedDiskBytes() / GetCopyCount(); }
+  // Returns whether segments that the metadata does not refer to may take a good part of that space.
+  bool HasUndeletedSegments() const;
+  // Returns whether the disks would stay far from their capacity with a second copy of all shards.
+  bool HasRoomForAllShards() const;
+
+  // Returns the disk space of one copy of the records of KNN.CHANGES, at most.
+  double GetChangeRecordBytes() const;
+  // Returns how long the next snapshot must wait after one that has added `added_record_bytes` to those, so
+  // that they stay within their budget. It is 0 while they are far from that, and at most 11 s.
+  Duration ComputeSnapshotDelay(double added_record_bytes, const Backlog& backlog) const;
+
+  // Returns whether the disks approach their capacity.
+  bool IsDiskSpaceShort() const;
+  // Returns whether disk space is short, and obsolete rows take up a good part of it. Only checkpoints free
+  // their space.
+  bool IsCompactionDue() const;
+  // Returns whether the shards' segments are a good deal larger than their live rows.
+  bool HasGarbage() const;
+  // Returns whether little more than the nodes' reserves is free.
+  bool AreDisksFull() const { return 6 * resources_.free_disk_bytes < resources_.used_disk_bytes; }
+  // Returns how many more shards have room for a checkpoint beside the segments that it will replace.
+  size_t CountAllowedCheckpoints() const;
+
+ private:
+  // The totals of a set of nodes. The usable sizes are those after the loss of a node or of a failure domain.
+  struct Resources {
+    size_t node_count = 0;              // It is 0 if no node has reported a limit.
+    size_t disk_count = 0;              // Rounds continue on this many nodes.
+    bool survives_domain_loss = false;  // The sizes allow for the loss of several nodes.
+    size_t row_holder_count = 0;        // These nodes hold the shards and the partitions.
+    double surviving_holder_count = 0;  // This many of them remain after the loss.
+    double usable_memory_bytes = 0;
+    // Shards are spread evenly, so what the fullest node lacks beside its rows is unusable on every node.
+    double unusable_memory_bytes = 0;
+    std::string fullest_node_name;
+    double memory_limit_bytes = 0;   // Of the fullest node.
+    double skew_memory_bytes = 0;    // The part of unusable_memory_bytes that even regions would recover.
+    double node_headroom_bytes = 0;  // The required memory that any one node can still take.
+    double disk_bytes = 0;
+    std::optional<std::string> smallest_domain;  // It is set if the failure domains limit disk_bytes.
+    double free_disk_bytes = 0;
+    double used_disk_bytes = 0;
+    double scratch_bytes = 0;
+    // Rows spill only to the local disk, so the node with the least room for them limits all nodes.
+    double max_scratch_bytes = 0;
+    std::string fullest_disk_node_name;
+    double skew_scratch_bytes = 0;  // The part of max_scratch_bytes that uneven scratch files make unusable.
+    double skew_disk_bytes = 0;  // The same of disk_bytes, because the copies of a segment need other disks.
+    double node_storage_bytes = 0;  // What any one node can still take in its memory and on its disk.
+    double max_segment_bytes =
+        0;  // All copies that fit beside the scratch files, without the loss of a node.
+  };
+  struct Demand {
+    bool IsShort() const { return needed_bytes >= available_bytes; }
+
+    double needed_bytes;
+    double available_bytes;
+    double skew_bytes = 0;  // The part of needed_bytes that even scratch files would recover.
+    bool is_for_scratch_files = false;
+  };
+
+  // The sizes of one copy, by compaction_plan.h.
+  struct SegmentSizes {
+    std::array<uint64_t, 3> key{};  // These values of the state change whenever the sizes do.
+    double compacted_bytes = 0;
+    double pending_checkpoint_bytes = 0;
+  };
+
+  // Returns false if no live node has sent a heartbeat to this coordinator.
+  bool EnsureUsage() const;
+  double GetCopyCount() const;
+  // A node that has never reported to this coordinator is assumed to have the largest disk.
+  uint64_t GetLastDiskLimit(const std::string& name) const;
+  // Leaves out the nodes that are draining, and the node `drained_name`. A node in `assumed_usages` counts as
+  // live with that usage, or as down if it is null.
+  Resources SumResources(std::string_view drained_name = "", const UsagesByName& assumed_usages = {}) const;
+  // Sets the sizes that the fullest disk of `nodes` limits. Without `counts_skew`, rows spill evenly.
+  static void SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count,
+                               bool counts_skew, Resources& resources);
+  // Returns how much of ComputeRowMemoryLimit(limit_bytes) one of `node_count` nodes needs.
+  double EstimateMemoryShareBytes(size_t node_count, double limit_bytes) const;
+  // Returns the part of that which the overhead of the shards takes once all users are searched.
+  double EstimateExcessShardBytes(double node_count, double limit_bytes, const Backlog& backlog) const;
+  // Returns the same for all nodes of `resources`. Their reports show it only after the searches, in
+  // Resources::unusable_memory_bytes.
+  double SumExcessShardBytes(const Resources& resources, const Backlog& backlog) const;
+
+  // Returns the size of all copies of one shard's checkpoint.
+  double EstimateShardDiskBytes() const;
+  double EstimateBallCopies() const;
+  RowBytes EstimateFutureBytes(const Backlog& backlog, double ball_copies) const;
+  // Returns the size that one copy of the change records may reach.
+  double ComputeChangeRecordBudget(const Backlog& backlog) const;
+
+  const SegmentSizes& GetSegmentSizes() const;
+  // Returns the free disk space that `backlog`, the largest round and a compaction need. The compaction's
+  // part is at least `min_compaction_bytes`.
+  double EstimateRequiredFreeBytes(const Resources& resources, const Backlog& backlog,
+                                   double min_compaction_bytes = 0) const;
+  // Returns how much more the disks can hold before IsDiskSpaceShort.
+  double GetSpareDiskBytes() const;
+  // Returns the free disk space by the metadata, which has no delay but lacks the undeleted segments.
+  double ComputeUnreferencedDiskBytes() const;
+  double ComputeReferencedDiskBytes() const;
+
+  double EstimateFuturePeakDiskBytes(const Resources& resources, const Backlog& backlog) const;
+  // Returns whether a round has failed without its room, or a pending snapshot may not fit.
+  bool MaySnapshotsStop(const Backlog& backlog) const;
+
+  Demand GetMemoryDemand(const Resources& resources, const Backlog& backlog) const;
+  Demand GetDiskDemand(const Resources& resources, const Backlog& backlog) const;
+
+  // Names the resource that has no room for `backlog`, and the remedy. The result is empty if all have room.
+  std::string DescribeShortage(const Resources& resources, const Backlog& backlog) const;
+  // Returns why a compaction that is due frees no space, or an empty string.
+  std::string DescribeBlockedReclamation() const;
+
+  const ClusterConfig& config_;
+  const ClusterState& state_;
+  const std::function<void()> record_usage_;
+
+  bool has_usage_ = false;
+  std::vector<pb::NodeStatus> reports_;
+  std::map<std::string, uint64_t> disk_limits_by_name_;
+  // RowBytes::required_memory at each recent RecordUsage. The reports include only the oldest for certain.
+  std::deque<std::pair<Duration, double>> required_memory_history_;
+  // The same for SegmentDirectory::GetAddedBytes.
+  std::deque<std::pair<Duration, uint64_t>> added_bytes_history_;
+  uint64_t applied_item_count_ = 0;
+  std::deque<std::pair<Duration, uint64_t>> applied_item_history_;
+  Resources resources_;
+  mutable SegmentSizes segment_sizes_;
+  uint64_t failed_round_ = 0;
+  Duration usage_time_{};  // Of the last RecordUsage.
+  // Why the last write that adds data was refused. It is empty if that write was accepted, or is long past.
+  std::string last_shortage_;
+  bool is_last_shortage_of_memory_ = false;
+  Duration last_shortage_time_{};
+  Backlog refused_backlog_;  // Including the last write that lacked disk space, if that was recent.
+  Duration refused_backlog_time_{};
+};
+
+}  // namespace snapknn::coordinator

@@ -1,0 +1,625 @@
+#include "coordinator/capacity/capacity.h"
+
+#include <gmock/gmock.h>
+
+#include "coordinator/placement/placement.h"
+#include "partition/planner.h"
+
+namespace snapknn::coordinator {
+namespace {
+
+using testing::AllOf;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+constexpr uint64_t kMegabyte = 1'000'000;
+
+constexpr uint64_t kGibibyte = uint64_t{1} << 30;
+// A node of 1,000 MB has this much memory for rows.
+constexpr double kRowMemoryBytes = 650e6 - kProcessBytes;
+
+// The cluster starts with four empty nodes, each with 1,000 MB of memory and 100 GB of disk space.
+class CapacityTest : public testing::Test {
+ protected:
+  CapacityTest() { CreateCluster(4, 1000 * kMegabyte, 100'000 * kMegabyte); }
+
+  void CreateCluster(uint32_t node_count, uint64_t memory_limit_bytes, uint64_t disk_limit_bytes) {
+    config_.node_count = node_count;
+    nodes_.assign(node_count, {});
+    pb::Placement placement = CreatePlacement(config_);
+    pb::Plan::Group* group = placement.mutable_plan()->add_groups();
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      nodes_[index].set_name(fmt::format("node-{}", index));
+      nodes_[index].set_memory_limit_bytes(memory_limit_bytes);
+      nodes_[index].set_required_memory_bytes(kProcessBytes);
+      nodes_[index].set_disk_limit_bytes(disk_limit_bytes);
+      pb::Member* member = placement.add_members();
+      member->set_name(nodes_[index].name());
+      member->set_incarnation(1);
+      group->add_nodes(index);
+    }
+    placement.mutable_schema()->set_copy_count(3);
+    AssignShards(placement);
+    state_.topology = std::make_shared<rpc::Topology>(placement);
+  }
+
+  void EditPlacement(const std::function<void(pb::Placement&)>& edit) {
+    pb::Placement placement = state_.topology->GetPlacement();
+    edit(placement);
+    AssignShards(placement);
+    state_.topology = std::make_shared<rpc::Topology>(placement);
+  }
+
+  void LoseLastNode() {
+    nodes_.pop_back();
+    EditPlacement(
+        [&](pb::Placement& placement) { placement.mutable_members(nodes_.size())->set_incarnation(0); });
+  }
+
+  void CreateRegionsOfTwoNodes() {
+    EditPlacement([&](pb::Placement& placement) {
+      placement.mutable_plan()->clear_groups();
+      for (size_t node = 0; node < nodes_.size(); node += 2) {
+        pb::Plan::Group* group = placement.mutable_plan()->add_groups();
+        group->add_nodes(node);
+        group->add_nodes(node + 1);
+      }
+    });
+  }
+
+  MemorySkew RecordAndMeasureSkew() {
+    RecordAndDescribe();
+    return capacity_.MeasureMemorySkew();
+  }
+
+  // Every node then reports an even share of the rows.
+  void StoreRows(uint64_t item_count, uint64_t user_count = 0, double ball_copies = 1) {
+    state_.head.mutable_totals()->set_item_count(item_count);
+    state_.head.mutable_totals()->set_user_count(user_count);
+    state_.head.mutable_totals()->set_ball_copy_count(user_count * ball_copies);
+    const double row_bytes = EstimateRowBytes(config_, state_.head).required_memory / nodes_.size();
+    for (pb::NodeStatus& node : nodes_) node.set_required_memory_bytes(kProcessBytes + row_bytes);
+  }
+
+  // Returns the item count at which memory_capacity_used is `share`, on nodes of 1,000 MB.
+  uint64_t CountItems(double share, size_t survivor_count = 3) const {
+    pb::Head head;
+    head.mutable_totals()->set_item_count(1);
+    return share * survivor_count * kRowMemoryBytes / EstimateRowBytes(config_, head).required_memory;
+  }
+
+  void AddRequiredMemory(size_t node_index, uint64_t byte_count) {
+    nodes_[node_index].set_required_memory_bytes(nodes_[node_index].required_memory_bytes() + byte_count);
+  }
+
+  pb::ClusterStatus RecordAndDescribe(Duration time = 0s) {
+    capacity_.RecordUsage(time, nodes_);
+    pb::ClusterStatus status;
+    capacity_.DescribeHeadroom({}, status);
+    return status;
+  }
+
+  void SetDiskLimits(const std::vector<uint64_t>& megabytes) {
+    for (size_t index = 0; index < nodes_.size(); ++index)
+      nodes_[index].set_disk_limit_bytes(megabytes[index] * kMegabyte);
+  }
+
+  ClusterConfig config_;
+  ClusterState state_;
+  std::vector<pb::NodeStatus> nodes_;
+  Capacity capacity_{config_, state_};
+};
+
+TEST_F(CapacityTest, NodesWithoutLimitsRefuseNothing) {
+  nodes_.assign(4, {});
+  EXPECT_FALSE(RecordAndDescribe().has_memory_headroom_bytes());
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.item_count = 1'000'000'000'000}));
+}
+
+TEST_F(CapacityTest, MemoryKeepsRoomForOneLostNode) {
+  StoreRows(CountItems(0.99));
+  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 0.99, 1e-4);
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.item_count = CountItems(0.02)}); },
+              ThrowsMessage<Error>(HasSubstr("not enough memory:")));
+}
+
+TEST_F(CapacityTest, LossOfANodeStopsNoWrites) {
+  LoseLastNode();
+  StoreRows(CountItems(0.99));
+  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 0.99, 1e-4);
+}
+
+TEST_F(CapacityTest, NodesThatHaveNotReportedCountLikeTheOthers) {
+  StoreRows(CountItems(0.9));
+  const pb::ClusterStatus expected = RecordAndDescribe();
+  nodes_.resize(2);
+  EXPECT_EQ(RecordAndDescribe().memory_headroom_bytes(), expected.memory_headroom_bytes());
+  EXPECT_EQ(RecordAndDescribe().disk_headroom_bytes(), expected.disk_headroom_bytes());
+}
+
+TEST_F(CapacityTest, RemovalsFreeCapacityWithTheNextSnapshotAlthoughTheNodesKeepTheMemory) {
+  StoreRows(CountItems(1));
+  state_.head.mutable_totals()->set_item_count(CountItems(0.8));
+  state_.head.mutable_totals()->set_removed_item_count(CountItems(0.2));
+  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 1, 1e-4);
+  state_.head.mutable_totals()->clear_removed_item_count();
+  EXPECT_NEAR(RecordAndDescribe(1min).memory_capacity_used(), 0.8, 1e-4);
+}
+
+TEST_F(CapacityTest, OverheadOfOneNodeCostsNothingUpToATenthOfItsLimit) {
+  StoreRows(CountItems(0.5));
+  AddRequiredMemory(2, 100 * kMegabyte);
+  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 0.5, 1e-4);
+}
+
+TEST_F(CapacityTest, AdmittedRowsTakeNoNodeAboveThreeQuartersOfItsLimit) {
+  AddRequiredMemory(2, 400 * kMegabyte);
+  const double bytes_per_survivor = RecordAndDescribe().memory_headroom_bytes() / 3.0;
+  EXPECT_NEAR(nodes_[2].required_memory_bytes() + bytes_per_survivor, 750 * kMegabyte, kMegabyte);
+  // The reports do not show these rows yet.
+  state_.head.mutable_totals()->set_item_count(CountItems(0.6));
+  RecordAndDescribe(kRequiredMemoryWindow);
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({}); }, ThrowsMessage<Error>(HasSubstr("memory on node-2")));
+}
+
+TEST_F(CapacityTest, MemoryIsUnevenOnlyIfOneGroupExceedsTheOthers) {
+  CreateRegionsOfTwoNodes();
+  StoreRows(CountItems(0.5));
+  AddRequiredMemory(0, 400 * kMegabyte);
+  EXPECT_FALSE(RecordAndMeasureSkew().is_uneven);
+  AddRequiredMemory(1, 400 * kMegabyte);
+  EXPECT_TRUE(RecordAndMeasureSkew().is_uneven);
+  EXPECT_TRUE(RecordAndMeasureSkew().is_nearly_full);
+  for (const size_t node_index : {2, 3}) AddRequiredMemory(node_index, 400 * kMegabyte);
+  EXPECT_FALSE(RecordAndMeasureSkew().is_uneven);
+}
+
+TEST_F(CapacityTest, RefusedWriteMakesMemoryNearlyFull) {
+  StoreRows(CountItems(0.8));
+  EXPECT_FALSE(RecordAndMeasureSkew().is_nearly_full);
+  EXPECT_THROW(capacity_.RequireHeadroom({.item_count = CountItems(0.3)}), Error);
+  EXPECT_TRUE(RecordAndMeasureSkew().is_nearly_full);
+}
+
+TEST_F(CapacityTest, ItemsOfSeveralRegionsAreChargedToTheFullestGroup) {
+  nodes_[3].set_required_memory_bytes(680 * kMegabyte);
+  const uint64_t item_count = CountItems(200e6 / kRowMemoryBytes, /*survivor_count=*/1);
+  RecordAndDescribe();
+  EXPECT_EQ(capacity_.GetGroupMemoryShare(item_count), 0);
+  CreateRegionsOfTwoNodes();
+  RecordAndDescribe();
+  EXPECT_NEAR(capacity_.GetGroupMemoryShare(item_count), 1, 1e-4);
+}
+
+TEST_F(CapacityTest, AppliedItemsAreUnreportedUntilTheWindowOfTheNodesHasPassed) {
+  RecordAndDescribe();
+  capacity_.RecordAppliedItems(1000);
+  RecordAndDescribe(kRequiredMemoryWindow);
+  EXPECT_EQ(capacity_.CountUnreportedItems(), 1000);
+  RecordAndDescribe(2 * kRequiredMemoryWindow);
+  EXPECT_EQ(capacity_.CountUnreportedItems(), 0);
+}
+
+TEST_F(CapacityTest, SmallestMemoryLimitDecides) {
+  nodes_[1].set_memory_limit_bytes(200 * kMegabyte);
+  EXPECT_NEAR(RecordAndDescribe().memory_headroom_bytes(), 3 * (130e6 - kProcessBytes), kMegabyte);
+}
+
+TEST_F(CapacityTest, DrainMustLeaveRoomForTheLossOfAnotherNode) {
+  StoreRows(CountItems(0.99, /*survivor_count=*/2));
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroomForDrain("node-3", {}));
+  EXPECT_THAT([&] { capacity_.RequireHeadroomForDrain("node-3", {.item_count = CountItems(0.02)}); },
+              ThrowsMessage<Error>(HasSubstr("draining 'node-3' would leave not enough memory")));
+}
+
+TEST_F(CapacityTest, DrainNeedsDiskSpaceOnTheOtherNodes) {
+  CreateCluster(5, 1000 * kMegabyte, 1000 * kMegabyte);
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(600 * kMegabyte);
+  EXPECT_GT(RecordAndDescribe().disk_headroom_bytes(), 0);
+  EXPECT_THAT([&] { capacity_.RequireHeadroomForDrain("node-0", {}); },
+              ThrowsMessage<Error>(HasSubstr("not enough disk space")));
+}
+
+TEST_F(CapacityTest, FullestScratchFileLimitsTheDiskCapacity) {
+  CreateCluster(24, 1000 * kMegabyte, 1000 * kMegabyte);
+  CreateRegionsOfTwoNodes();
+  nodes_[5].set_spilled_bytes(700 * kMegabyte);
+  nodes_[5].set_disk_bytes(700 * kMegabyte);
+  const MemorySkew skew = RecordAndMeasureSkew();
+  EXPECT_TRUE(skew.is_uneven && skew.is_nearly_full);
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({}); },
+              ThrowsMessage<Error>(HasSubstr("disk space for spilled rows on node-5")));
+}
+
+// After the loss of another node, this one needs a copy of every segment.
+TEST_F(CapacityTest, LargeScratchFileLimitsTheSegmentsOfASmallCluster) {
+  CreateCluster(4, 1000 * kMegabyte, 1000 * kMegabyte);
+  CreateRegionsOfTwoNodes();
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(500 * kMegabyte);
+  EXPECT_LT(RecordAndDescribe().disk_capacity_used(), 1);
+  nodes_[0].set_spilled_bytes(500 * kMegabyte);
+  EXPECT_GT(RecordAndDescribe().disk_capacity_used(), 1);
+}
+
+TEST_F(CapacityTest, ItemsThatWouldSpillAreChargedToTheFullestDisk) {
+  CreateCluster(4, 1000 * kMegabyte, 100 * kMegabyte);
+  CreateRegionsOfTwoNodes();
+  nodes_[3].set_disk_bytes(80 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_LT(capacity_.GetGroupShare(100'000), 1);
+  nodes_[3].set_resident_bytes(800 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_GT(capacity_.GetGroupShare(100'000), 1);
+}
+
+TEST_F(CapacityTest, DrainCountsEarlierDrainsAndIsNeverRefusedForANodeThatIsLeavingOrDown) {
+  CreateCluster(6, 1000 * kMegabyte, 100'000 * kMegabyte);
+  StoreRows(CountItems(0.99, /*survivor_count=*/4));
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroomForDrain("node-1", {}));
+  EditPlacement([](pb::Placement& placement) { placement.mutable_members(0)->set_is_draining(true); });
+  EXPECT_THROW(capacity_.RequireHeadroomForDrain("node-1", {}), Error);
+  LoseLastNode();
+  RecordAndDescribe();
+  for (const std::string_view name : {"node-0", "node-5"})
+    EXPECT_NO_THROW(capacity_.RequireHeadroomForDrain(name, {.item_count = CountItems(1)}));
+}
+
+struct Machines {
+  uint32_t count;
+  uint64_t memory_bytes;
+  uint64_t disk_bytes;
+};
+
+class FullSizeCapacityTest : public CapacityTest, public testing::WithParamInterface<Machines> {
+ protected:
+  static constexpr uint64_t kItemCount = 2'000'000'000;
+  static constexpr uint64_t kUserCount = 300'000'000;
+
+  // The default memory limit is 90% of the machine.
+  FullSizeCapacityTest() {
+    CreateCluster(GetParam().count, 0.9 * GetParam().memory_bytes, GetParam().disk_bytes);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, FullSizeCapacityTest,
+                         testing::Values(Machines{384, 4 * kGibibyte, 80'000 * kMegabyte},
+                                         Machines{12, 128 * kGibibyte, 3'000'000 * kMegabyte}));
+
+TEST_P(FullSizeCapacityTest, AdmitsAllUsersBeforeTheFirstSearch) {
+  StoreRows(kItemCount);
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.user_count = kUserCount}));
+  EXPECT_THROW(capacity_.RequireHeadroom({.user_count = 3 * kUserCount}), Error);
+}
+
+// On separated topics, a ball has about two copies, and the fullest of 500 nodes indexes 1.55 times the mean.
+TEST_P(FullSizeCapacityTest, AdmitsWritesAfterTheJoinOfSeparatedTopics) {
+  constexpr double kBallCopies = 2.1;
+  constexpr double kDiskBytesPerUser = 19'000;
+  StoreRows(kItemCount, kUserCount, kBallCopies);
+  AddRequiredMemory(1, 0.55 * (kItemCount + kBallCopies * kUserCount) *
+                           partition::GetIndexRowBytes(config_.space) / nodes_.size());
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(kDiskBytesPerUser * kUserCount / nodes_.size());
+  const pb::ClusterStatus status = RecordAndDescribe();
+  EXPECT_LT(status.memory_capacity_used(), 0.9);
+  EXPECT_LT(status.disk_capacity_used(), 0.85);
+  EXPECT_GT(status.disk_capacity_used(), 0.75) << "larger disks would hide a growth of the estimate";
+}
+
+TEST_P(FullSizeCapacityTest, PlanMayHaveAsManyCopiesAsFit) {
+  StoreRows(kItemCount, kUserCount, 0);
+  state_.head.set_pending_search_count(kUserCount);
+  RecordAndDescribe();
+  const double ball_copies = capacity_.ComputeMaxBallCopies();
+  EXPECT_GT(ball_copies, 4);
+  state_.head.clear_pending_search_count();
+  StoreRows(kItemCount, kUserCount, ball_copies);
+  EXPECT_THAT(RecordAndDescribe(1min).problems(), IsEmpty());
+  StoreRows(kItemCount, kUserCount, 1.2 * ball_copies);
+  EXPECT_THAT(RecordAndDescribe(2min).problems(), ElementsAre(HasSubstr("full")));
+}
+
+TEST_F(CapacityTest, UsersOfAPlanForBallsMayGetTheCopiesOfASquareGrid) {
+  state_.head.mutable_totals()->set_user_count(1'000'000);
+  state_.head.set_pending_search_count(1'000'000);
+  const double first_share = RecordAndDescribe().memory_capacity_used();
+  EditPlacement([](pb::Placement& placement) { placement.mutable_plan()->set_ball_count(1'000'000); });
+  EXPECT_EQ(RecordAndDescribe().memory_capacity_used(), first_share);
+  EditPlacement([](pb::Placement& placement) {
+    pb::Plan& plan = *placement.mutable_plan();
+    plan.mutable_groups(0)->mutable_nodes()->RemoveLast();
+    plan.add_groups()->add_nodes(3);
+  });
+  EXPECT_GT(RecordAndDescribe().memory_capacity_used(), 1.1 * first_share);
+}
+
+TEST_F(CapacityTest, BallsWithoutItemsGetAsFewCopiesAsFit) {
+  EditPlacement([](pb::Placement& placement) { placement.mutable_plan()->set_ball_count(1'000'000); });
+  StoreRows(0, 1'800'000, 2);
+  EXPECT_GT(RecordAndDescribe().memory_capacity_used(), 1);
+  const double ball_copies = capacity_.ComputeMaxBallCopies();
+  EXPECT_LT(ball_copies, 2);
+  StoreRows(0, 1'800'000, ball_copies);
+  EXPECT_LT(RecordAndDescribe(1min).memory_capacity_used(), 1);
+}
+
+TEST_F(CapacityTest, NewCoordinatorAdmitsNothingWithoutTheUsage) {
+  StoreRows(CountItems(1.1));
+  std::vector<pb::NodeStatus> reports;
+  Capacity capacity(config_, state_, [&] { capacity.RecordUsage(0s, reports); });
+  const auto drain_node = [&] { capacity.RequireHeadroomForDrain("node-3", {}); };
+  EXPECT_THAT(drain_node, ThrowsMessage<Error>(HasSubstr("is waiting")));
+  EXPECT_THAT([&] { capacity.RequireHeadroom({}); }, ThrowsMessage<Error>(HasSubstr("is waiting")));
+  reports = nodes_;
+  EXPECT_THAT(drain_node, ThrowsMessage<Error>(HasSubstr("not enough memory")));
+}
+
+TEST_F(CapacityTest, DisksThatHaveNotReportedAreAsFullAsTheOthers) {
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(90'000 * kMegabyte);
+  nodes_.resize(2);
+  EXPECT_GT(RecordAndDescribe().disk_capacity_used(), 1);
+}
+
+TEST_F(CapacityTest, NewNodeNeedsMemoryForItsShareOrTheLimitOfTheOthers) {
+  StoreRows(CountItems(0.5));
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireMemoryToJoin("added", 600 * kMegabyte));
+  EXPECT_THAT([&] { capacity_.RequireMemoryToJoin("added", 400 * kMegabyte); },
+              ThrowsMessage<Error>(HasSubstr("--memory-limit")));
+  EXPECT_NO_THROW(capacity_.RequireMemoryToJoin("node-1", 400 * kMegabyte));
+  StoreRows(CountItems(2));
+  EXPECT_NO_THROW(capacity_.RequireMemoryToJoin("added", 1000 * kMegabyte));
+}
+
+TEST_F(CapacityTest, CancellingADrainNeedsMemoryForAShareOrTheLimitOfTheHolders) {
+  EditPlacement([](pb::Placement& placement) {
+    for (int node = 0; node < 4; ++node)
+      placement.mutable_members(node)->set_memory_limit_bytes((node < 2 ? 400 : 1000) * kMegabyte);
+    placement.mutable_members(0)->set_is_draining(true);
+    placement.mutable_members(1)->set_lacks_memory(true);
+  });
+  StoreRows(CountItems(0.1));
+  EXPECT_NO_THROW(capacity_.RequireMemoryToUndrain("node-0", 400 * kMegabyte));
+  StoreRows(CountItems(2));
+  EXPECT_THAT([&] { capacity_.RequireMemoryToUndrain("node-0", 400 * kMegabyte); },
+              ThrowsMessage<Error>(HasSubstr("--memory-limit")));
+  EXPECT_NO_THROW(capacity_.RequireMemoryToUndrain("node-0", 995 * kMegabyte));
+}
+
+TEST_F(CapacityTest, ASmallNodeNeedsRoomForAllHotItems) {
+  const uint64_t item_count = 100 * kMegabyte / partition::GetIndexRowBytes(config_.space);
+  StoreRows(item_count);
+  RecordAndDescribe();
+  nodes_[0].set_memory_limit_bytes(150 * kMegabyte);
+  Capacity::UsagesByName usages;
+  for (const pb::NodeStatus& node : nodes_) usages[node.name()] = &node;
+  EXPECT_NO_THROW(capacity_.RequireMemoryToJoin("added", 150 * kMegabyte));
+  EXPECT_EQ(capacity_.DescribeLowLimit("node-0", usages), "");
+  state_.head.mutable_totals()->set_hot_item_count(item_count);
+  EXPECT_THROW(capacity_.RequireMemoryToJoin("added", 150 * kMegabyte), Error);
+  EXPECT_THAT(capacity_.DescribeLowLimit("node-0", usages), HasSubstr("--memory-limit"));
+  EXPECT_EQ(capacity_.DescribeLowLimit("node-1", usages), "");
+}
+
+TEST_F(CapacityTest, UnprocessedUsersNeedTheOverheadOfTheirShards) {
+  config_.shard_count = 4096;
+  CreateCluster(4, 100 * kMegabyte, 100'000 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.user_count = 100}));
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.user_count = 10'000}); },
+              ThrowsMessage<Error>(HasSubstr("not enough memory")));
+}
+
+TEST_F(CapacityTest, DefaultShardCountsCostNoCapacity) {
+  for (const uint32_t node_count : {1, 2, 3, 4, 16, 128}) {
+    CreateCluster(node_count, 100 * kMegabyte, 100'000 * kMegabyte);
+    state_.head.mutable_totals()->set_user_count(uint64_t{10'000} * node_count);
+    const double usable_bytes = (node_count - (node_count > 2)) * ComputeRowMemoryLimit(100 * kMegabyte);
+    const double headroom_bytes = RecordAndDescribe().memory_headroom_bytes();
+    EXPECT_NEAR(headroom_bytes, usable_bytes - capacity_.EstimateFutureBytes({}).required_memory, 1);
+  }
+}
+
+TEST_F(CapacityTest, SpillableRowsUseUpSpareMemory) {
+  RecordAndDescribe();
+  EXPECT_GT(capacity_.EstimateSpareMemory(), 0);
+  state_.head.mutable_totals()->set_item_count(2'000'000);
+  EXPECT_LT(capacity_.EstimateSpareMemory(), 0);
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({}));
+}
+
+TEST_F(CapacityTest, CopiesNeedDistinctDisks) {
+  SetDiskLimits({100, 100, 100, 100});
+  EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), 285 * kMegabyte, kMegabyte);
+  SetDiskLimits({5000, 100, 5000, 100});
+  EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), 285 * kMegabyte, kMegabyte);
+}
+
+TEST_F(CapacityTest, ThreeEqualFailureDomainsKeepTheirCapacityWithoutOneNode) {
+  CreateCluster(6, 1000 * kMegabyte, 100 * kMegabyte);
+  EditPlacement([](pb::Placement& placement) {
+    for (int index = 0; index < 6; ++index)
+      placement.mutable_members(index)->set_failure_domain(std::to_string(index % 3));
+  });
+  const int64_t headroom_bytes = RecordAndDescribe().disk_headroom_bytes();
+  LoseLastNode();
+  EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), headroom_bytes, kMegabyte);
+}
+
+TEST_F(CapacityTest, ThreeFailureDomainsKeepTheirCapacityWithoutALargeDisk) {
+  CreateCluster(9, 1000 * kMegabyte, 100 * kMegabyte);
+  for (int index = 0; index < 6; ++index) nodes_[index].set_disk_limit_bytes(20 * kMegabyte);
+  EditPlacement([](pb::Placement& placement) {
+    for (int index = 0; index < 9; ++index)
+      placement.mutable_members(index)->set_failure_domain(std::to_string(index % 3));
+  });
+  const int64_t headroom_bytes = RecordAndDescribe().disk_headroom_bytes();
+  LoseLastNode();
+  EXPECT_NEAR(RecordAndDescribe().disk_headroom_bytes(), headroom_bytes, kMegabyte);
+}
+
+TEST_F(CapacityTest, LossOfAMinorityDomainRaisesNeitherShare) {
+  for (const std::string_view domains :
+       {"abcd", "aabbcc", "aaabbbccc", "aabbbcccc", "aaaaaabbcc", "abcdeeffff"}) {
+    SCOPED_TRACE(domains);
+    CreateCluster(domains.size(), 1000 * kMegabyte, 10'000 * kMegabyte);
+    nodes_.back().set_disk_limit_bytes(30'000 * kMegabyte);
+    EditPlacement([&](pb::Placement& placement) {
+      for (size_t index = 0; index < domains.size(); ++index)
+        placement.mutable_members(index)->set_failure_domain(std::string(1, domains[index]));
+    });
+    StoreRows(1'000'000, 100'000);
+    const pb::ClusterStatus initial = RecordAndDescribe();
+    while (domains[nodes_.size() - 1] == domains.back()) {
+      LoseLastNode();
+      StoreRows(1'000'000, 100'000);
+      EXPECT_LE(RecordAndDescribe().memory_capacity_used(), initial.memory_capacity_used());
+      EXPECT_LE(RecordAndDescribe().disk_capacity_used(), initial.disk_capacity_used());
+    }
+  }
+}
+
+TEST_F(CapacityTest, RowsOfAPartlyAppliedRecordCountOnce) {
+  Backlog backlog;
+  for (const uint64_t position : {1, 2}) {
+    pb::LogEntry& entry = *state_.log.rows[1].add_entries();
+    entry.set_first_position(position);
+    entry.set_request_count(1);
+    entry.set_item_count(CountItems(0.45));
+    backlog.CountEntry(entry, 1);
+  }
+  state_.head.mutable_record_progress()->set_entry_count(1);
+  state_.head.mutable_record_progress()->set_row_count(CountItems(0.3));
+  StoreRows(CountItems(0.75));
+  RecordAndDescribe();
+  pb::ClusterStatus status;
+  capacity_.DescribeHeadroom(backlog, status);
+  EXPECT_NEAR(status.memory_capacity_used(), 0.9, 1e-4);
+}
+
+TEST_F(CapacityTest, EveryDiskMustHoldItsOwnSpilledRows) {
+  CreateCluster(8, 1000 * kMegabyte, 100'000 * kMegabyte);
+  const Backlog backlog{.item_count = CountItems(0.9, 7)};
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroom(backlog));
+  nodes_[2].set_disk_limit_bytes(100 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_THAT([&] { capacity_.RequireHeadroom(backlog); },
+              ThrowsMessage<Error>(HasSubstr("spilled rows on node-2")));
+}
+
+TEST_F(CapacityTest, DiskWithoutRoomForSpilledRowsStaysOutAlsoIfMemoryIsShort) {
+  CreateCluster(8, 1000 * kMegabyte, 100'000 * kMegabyte);
+  pb::NodeStatus small_node = nodes_.back();
+  small_node.set_disk_limit_bytes(100 * kMegabyte);
+  LoseLastNode();
+  Capacity::UsagesByName usages = {{small_node.name(), &small_node}, {"added", &small_node}};
+  for (const pb::NodeStatus& node : nodes_) usages[node.name()] = &node;
+  for (const double memory_share : {0.01, 0.9, 1.1}) {
+    SCOPED_TRACE(memory_share);
+    StoreRows(CountItems(memory_share, 7));
+    RecordAndDescribe();
+    EXPECT_EQ(capacity_.FindUndersizedDisks(usages, {}).size(), memory_share > 0.5 ? 1 : 0);
+    EXPECT_EQ(capacity_.DescribeLowLimit("added", usages).empty(), memory_share < 0.5);
+    EXPECT_EQ(capacity_.DescribeLowLimit("node-0", usages), "");
+  }
+}
+
+TEST_F(CapacityTest, CopiesNeedDistinctFailureDomains) {
+  const auto get_headroom_megabytes = [&](std::string_view domains) {
+    CreateCluster(domains.size(), 1000 * kMegabyte, 100 * kMegabyte);
+    EditPlacement([&](pb::Placement& placement) {
+      for (size_t index = 0; index < domains.size(); ++index)
+        placement.mutable_members(index)->set_failure_domain(std::string(1, domains[index]));
+    });
+    return RecordAndDescribe().disk_headroom_bytes() / 1e6;
+  };
+  EXPECT_NEAR(get_headroom_megabytes("aaabbbccc"), 6 * 95, 1);
+  EXPECT_NEAR(get_headroom_megabytes("aaaaaaaab"), 8 * 95, 1);
+  EXPECT_NEAR(get_headroom_megabytes("aaaabbbbc"), 3 * 95, 1);
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.item_count = 400'000}); },
+              ThrowsMessage<Error>(HasSubstr("disk space in the failure domain 'c'")));
+  EXPECT_NEAR(get_headroom_megabytes("aaaaaaabc"), 3 * 95, 1);
+  for (const size_t index : {7, 8}) nodes_[index].set_disk_bytes(100 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_FALSE(capacity_.HasRoomForRound({}));
+}
+
+TEST_F(CapacityTest, UsersNeedDiskSpaceForTheirFutureLists) {
+  SetDiskLimits({100, 100, 100, 100});
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.item_count = 50'000}));
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.user_count = 50'000}); },
+              ThrowsMessage<Error>(HasSubstr("disk space")));
+}
+
+TEST_F(CapacityTest, CompactionNeedsBothGarbageAndShortSpace) {
+  state_.head.mutable_totals()->set_item_count(1000);
+  state_.rounds.segment_bytes = 10 * kMegabyte;
+  RecordAndDescribe();
+  EXPECT_FALSE(capacity_.IsCompactionDue());
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(node.disk_limit_bytes());
+  RecordAndDescribe();
+  EXPECT_TRUE(capacity_.IsCompactionDue());
+  state_.rounds.segment_bytes = 300'000;
+  EXPECT_FALSE(capacity_.IsCompactionDue());
+}
+
+TEST_F(CapacityTest, FullClusterIsAProblem) {
+  EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());
+  nodes_[2].set_required_memory_bytes(760 * kMegabyte);
+  EXPECT_THAT(RecordAndDescribe().problems(), ElementsAre(AllOf(HasSubstr("full"), HasSubstr("node-2"))));
+}
+
+TEST_F(CapacityTest, RefusalIsAProblemUntilAWriteFitsOrTimePasses) {
+  RecordAndDescribe(1min);
+  EXPECT_THROW(capacity_.RequireHeadroom({.item_count = 20'000'000}), Error);
+  EXPECT_THAT(RecordAndDescribe(70s).problems(), ElementsAre(HasSubstr("--memory-limit")));
+  capacity_.RequireHeadroom({.item_count = 1});
+  EXPECT_THAT(RecordAndDescribe(70s).problems(), IsEmpty());
+  EXPECT_THROW(capacity_.RequireHeadroom({.item_count = 20'000'000}), Error);
+  EXPECT_THAT(RecordAndDescribe(2min).problems(), IsEmpty());
+}
+
+TEST_F(CapacityTest, BlockedReclamationNamesItsCause) {
+  const auto fill_disks = [&](uint64_t megabytes) {
+    for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(megabytes * kMegabyte);
+  };
+  state_.head.mutable_totals()->set_item_count(1000);
+  state_.rounds.segment_bytes = 10 * kMegabyte;
+  state_.snapshots.rows[0].mutable_round()->set_number(5);
+  state_.head.set_snapshot_interval_ms(0);
+  EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());
+  fill_disks(62'000);
+  EXPECT_THAT(RecordAndDescribe().problems(), ElementsAre(HasSubstr("Request snapshots")));
+  state_.head.set_snapshot_interval_ms(1000);
+  state_.head.set_export_round(5);
+  EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());
+  state_.head.set_export_round(4);
+  EXPECT_THAT(RecordAndDescribe().problems(), ElementsAre(HasSubstr("an export")));
+  state_.head.clear_export_round();
+  fill_disks(100'000);
+  EXPECT_THAT(RecordAndDescribe().problems(), Contains(HasSubstr("no room for a checkpoint")));
+}
+
+TEST_F(CapacityTest, CheckpointsWaitForSpace) {
+  const uint32_t shard_count = state_.topology->GetShardCount();
+  state_.head.mutable_totals()->set_item_count(1'000'000);
+  RecordAndDescribe();
+  EXPECT_EQ(capacity_.CountAllowedCheckpoints(), shard_count);
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(90'000 * kMegabyte);
+  RecordAndDescribe();
+  state_.checkpoints.rows[GetShardKey(0, 1)].set_round(1);
+  EXPECT_EQ(capacity_.CountAllowedCheckpoints(), shard_count / 2 - 1);
+  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(node.disk_limit_bytes());
+  RecordAndDescribe();
+  EXPECT_EQ(capacity_.CountAllowedCheckpoints(), 0);
+}
+
+}  // namespace
+}  // namespace snapknn::coordinator

@@ -1,0 +1,36 @@
+#include "coordinator/capacity/change_record_budget.h"
+
+namespace snapknn::coordinator {
+namespace {
+
+// A segment is also listed in the SegmentDirectory, once for itself and once for each holder.
+uint64_t EstimateMemoryBytes(const pb::ChangeRecord& record) {
+  constexpr uint64_t kRowBytes = 200;
+  constexpr uint64_t kSegmentBytes = 500;
+  uint64_t byte_count = kRowBytes;
+  for (const pb::RoundRecord::Deltas& changes : record.segments().deltas())
+    byte_count += kSegmentBytes + changes.shards().SpaceUsedExcludingSelfLong();
+  return byte_count;
+}
+
+}  // namespace
+
+Duration ChangeRecordBudget::GetNextSnapshotTime() const {
+  if (used_bytes_ <= budget_bytes_ / 2) return newest_record_time_;
+  const double share = 2.0 * records_.back().byte_count / budget_bytes_;
+  return newest_record_time_ + std::chrono::ceil<Duration>(share * kRetentionPeriod);
+}
+
+void ChangeRecordBudget::ObserveRecords(Duration now) {
+  const auto& rows = state_.changes.rows;
+  for (; !records_.empty() && !rows.contains(records_.front().snapshot); records_.pop_front())
+    used_bytes_ -= records_.front().byte_count;
+  for (auto row = records_.empty() ? rows.begin() : rows.upper_bound(records_.back().snapshot);
+       row != rows.end(); ++row) {
+    records_.push_back({row->first, EstimateMemoryBytes(row->second)});
+    used_bytes_ += records_.back().byte_count;
+    newest_record_time_ = now;
+  }
+}
+
+}  // namespace snapknn::coordinator

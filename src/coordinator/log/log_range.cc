@@ -1,0 +1,80 @@
+#include "coordinator/log/log_range.h"
+
+#include "engine/rows/row_loads.h"
+
+namespace snapknn::coordinator {
+namespace {
+
+// The bytes beside an entry's vectors and exclusions are taken for removed IDs.
+uint64_t EstimateRemovalBytes(const pb::LogEntry& entry, Space space) {
+  const uint64_t vector_count = entry.item_count() + entry.user_count();
+  const uint64_t row_bytes = vector_count * sizeof(float) * space.dimension +
+                             (vector_count + entry.exclusion_count()) * 2 * sizeof(uint64_t);
+  return entry.segment().size() - std::min(entry.segment().size(), row_bytes);
+}
+
+// Returns the bytes that all nodes together receive. Removed IDs reach every node. An exclusion may displace
+// an older one, whose score request carries the user's vector.
+uint64_t EstimateRoundBytes(const pb::LogEntry& entry, Space space, size_t node_count) {
+  return entry.segment().size() + EstimateRemovalBytes(entry, space) * (node_count - 1) +
+         entry.exclusion_count() * sizeof(float) * space.dimension;
+}
+
+double EstimateLoad(const pb::LogEntry& entry, Space space, const engine::RowLoads& loads) {
+  return entry.item_count() * loads.item + entry.user_count() * loads.user +
+         entry.exclusion_count() * loads.exclusion +
+         EstimateRemovalBytes(entry, space) * loads.removal / sizeof(uint64_t);
+}
+
+}  // namespace
+
+LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, const Tuning& tuning,
+                        uint64_t end_position) {
+  const size_t node_count = state.topology->GetLiveNodes().size();
+  const engine::RowLoads loads = engine::EstimateRowLoads(config.space, *state.topology);
+  const pb::RecordProgress& progress = state.head.record_progress();
+  LogRange range;
+  uint64_t byte_count = 0;
+  double free_bytes = tuning.max_round_load_bytes;
+  int first_entry = static_cast<int>(progress.entry_count());
+  for (auto row = state.log.rows.upper_bound(state.head.processed_position());
+       row != state.log.rows.end() && row->first <= end_position &&
+       byte_count < tuning.round_bytes_per_node * node_count;
+       ++row) {
+    for (int index = std::exchange(first_entry, 0); index < row->second.entries_size(); ++index) {
+      const pb::LogEntry& entry = row->second.entries(index);
+      const uint64_t first_row = range.entries.empty() ? progress.row_count() : 0;
+      const double load = EstimateLoad(entry, config.space, loads);
+      if (load > free_bytes && !range.entries.empty()) return range;
+      range.entries.push_back(entry);
+      if (load > free_bytes || first_row > 0) {
+        range.slice.emplace().set_first_row(first_row);
+        range.slice->set_max_bytes(free_bytes);
+        return range;
+      }
+      free_bytes -= load;
+      byte_count += EstimateRoundBytes(entry, config.space, node_count);
+    }
+  }
+  return range;
+}
+
+LogProgress AdvanceLog(const ClusterState& state, size_t entry_count, uint64_t next_row) {
+  LogProgress progress{state.head.processed_position()};
+  entry_count += state.head.record_progress().entry_count();
+  while (entry_count > 0) {
+    const auto& entries = state.log.rows.at(progress.processed_position + 1).entries();
+    if (std::cmp_less(entry_count, entries.size())) break;
+    entry_count -= entries.size();
+    for (const pb::LogEntry& entry : entries) {
+      SNAPKNN_CHECK(entry.first_position() == progress.processed_position + 1);
+      progress.processed_position += entry.request_count();
+      progress.finished_entries.push_back(entry);
+    }
+  }
+  progress.record_progress.set_entry_count(entry_count);
+  progress.record_progress.set_row_count(next_row);
+  return progress;
+}
+
+}  // namespace snapknn::coordinator

@@ -1,0 +1,93 @@
+#include "coordinator/membership/cluster_clock.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace snapknn::coordinator {
+
+void ClusterClock::RecordReading(const std::string& name, int64_t unix_time_ms, Duration now) {
+  const auto [entry, is_first] = readings_.try_emplace(name, Reading{unix_time_ms, now, now});
+  Reading& reading = entry->second;
+  const bool continues_series = !is_first && IsRecent(reading, now);
+  const std::optional<Reading> expected = continues_series ? reading : established_time_;
+  if (expected && (continues_series || has_heard_majority_) &&
+      std::abs(unix_time_ms - expected->GetLowerBoundMs(now)) > failure_timeout_ / 1ms)
+    last_jump_time_ = now;
+  reading = {unix_time_ms, now, continues_series ? reading.series_start_time : now,
+             reading.lacks_agreement || last_jump_time_ == now};
+}
+
+void ClusterClock::UpdateTime(std::span<const std::string> member_names, Duration now) {
+  const std::vector<int64_t> times = ListCurrentTimesMs(member_names, now);
+  const size_t majority_count = member_names.size() / 2 + 1;
+  if (times.size() < majority_count) return;
+  established_time_ = {GetMajorityTimeMs(member_names, now).value(), now};
+  has_heard_majority_ = true;
+  for (auto& [name, reading] : readings_) {
+    if (!IsCurrent(reading, now)) continue;
+    const int64_t time_ms = reading.GetLowerBoundMs(now);
+    const auto agreeing_count = std::ranges::upper_bound(times, time_ms + failure_timeout_ / 1ms) -
+                                std::ranges::lower_bound(times, time_ms - failure_timeout_ / 1ms);
+    reading.lacks_agreement = std::cmp_less(agreeing_count, majority_count);
+  }
+}
+
+std::optional<int64_t> ClusterClock::GetNodeTimeMs(const std::string& name, Duration now) const {
+  const auto reading = readings_.find(name);
+  if (reading == readings_.end()) return std::nullopt;
+  return reading->second.GetLowerBoundMs(now);
+}
+
+std::vector<int64_t> ClusterClock::ListCurrentTimesMs(std::span<const std::string> member_names,
+                                                      Duration now) const {
+  std::vector<int64_t> times;
+  for (const std::string& name : member_names) {
+    const auto entry = readings_.find(name);
+    if (entry != readings_.end() && IsCurrent(entry->second, now))
+      times.push_back(entry->second.GetLowerBoundMs(now));
+  }
+  std::ranges::sort(times);
+  return times;
+}
+
+std::optional<int64_t> ClusterClock::GetMajorityTimeMs(std::span<const std::string> member_names,
+                                                       Duration now) const {
+  const std::vector<int64_t> times = ListCurrentTimesMs(member_names, now);
+  const size_t majority_count = member_names.size() / 2 + 1;
+  const int64_t established_time_ms = established_time_ ? established_time_->GetLowerBoundMs(now) : INT64_MIN;
+  if (times.size() < majority_count)
+    return has_heard_majority_ ? std::optional(established_time_ms) : std::nullopt;
+  return std::clamp(established_time_ms, times[times.size() - majority_count], times.back());
+}
+
+std::optional<int64_t> ClusterClock::GetLatestTimeMs(std::span<const std::string> member_names,
+                                                     Duration now) const {
+  std::vector<Reading> readings;
+  for (const std::string& name : member_names) {
+    // The readings that arrive together after a pause or a partition may have been delayed for all of it.
+    const auto entry = readings_.find(name);
+    if (entry == readings_.end()) continue;
+    const Reading& reading = entry->second;
+    if (reading.receive_time - reading.series_start_time < failure_timeout_ / 20) continue;
+    // An old reading that a majority confirmed still exposes a clock that is ahead.
+    if (IsCurrent(reading, now) || !reading.lacks_agreement) readings.push_back(reading);
+  }
+  const size_t majority_count = member_names.size() / 2 + 1;
+  const auto is_recent = [&](const Reading& reading) { return IsRecent(reading, now); };
+  if (std::cmp_less(std::ranges::count_if(readings, is_recent), majority_count)) return std::nullopt;
+
+  // Among the earliest clocks, one more than can be wrong includes a right one. Its reading may have been
+  // delayed by the failure timeout. Any clock beyond that is ahead.
+  const size_t max_wrong_count = member_names.size() - majority_count;
+  std::ranges::sort(readings, {}, [&](const Reading& reading) { return reading.GetUpperBoundMs(now); });
+  const int64_t limit_ms = readings[max_wrong_count].GetUpperBoundMs(now + failure_timeout_);
+  int64_t latest_time_ms = INT64_MIN;
+  for (const Reading& reading : readings) {
+    if (const int64_t time_ms = reading.GetLowerBoundMs(now); time_ms <= limit_ms)
+      latest_time_ms = std::max(latest_time_ms, time_ms);
+  }
+  return latest_time_ms;
+}
+
+}  // namespace snapknn::coordinator

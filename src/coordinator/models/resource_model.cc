@@ -1,0 +1,83 @@
+#include "coordinator/models/resource_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "engine/shard/size_estimates.h"
+#include "partition/planner.h"
+
+namespace snapknn::coordinator {
+namespace {
+
+constexpr double kUserBytes = 330;  // A user's fields on the primary and the backup.
+
+}  // namespace
+
+// The sizes are those after a turnover of the items. A new load takes a tenth less.
+RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
+  constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
+  constexpr double kReverseEntryBytes = 6;
+  const pb::SnapshotRecord& totals = head.totals();
+  const double dimension = config.space.dimension;
+  // A removed item keeps its rows for as long as the newest snapshot contains it.
+  const double item_count = totals.item_count() + totals.removed_item_count();
+  const double entry_count = (totals.user_count() - head.pending_search_count()) *
+                             std::min<double>(GetListLength(config), totals.item_count());
+  const double checkpoint_bytes = engine::EstimateCheckpointBytes(config, head);
+  const engine::ListGrowth list_growth = engine::ComputeMaxListGrowth(config);
+  return {
+      .required_memory = item_count * kShardRowBytes +
+                         (item_count + totals.ball_copy_count()) * partition::GetIndexRowBytes(config.space) +
+                         totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
+      .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
+      .checkpoints = checkpoint_bytes,
+      .stored_growth =
+          totals.user_count() * list_growth.stored_bytes + totals.item_count() * sizeof(uint64_t),
+      .spillable_growth = totals.user_count() * list_growth.spillable_bytes,
+      .change_records = totals.user_count() * sizeof(uint64_t) * kReservedChangeRecordCount};
+}
+
+RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count) {
+  const double row_bytes = sizeof(float) * config.space.dimension + sizeof(Neighbor) * GetListLength(config);
+  return {.required_memory = user_count * kUserBytes / 2,
+          .spillable_memory = user_count * row_bytes,
+          .spillable_growth = user_count * engine::ComputeMaxListGrowth(config).spillable_bytes / 2};
+}
+
+// The sizes are the measured means of a primary and a backup (journal/fixes/memory/memory-of-many-shards.md).
+// A shard's first chunks double in size, so their count is logarithmic. kUserBytes covers the later ones.
+double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count) {
+  constexpr double kEmptyShardBytes = 13e3;
+  constexpr double kBytesPerDoubling = 4.5e3;
+  constexpr double kMaxUsersPerShard = 63;
+  const double users_per_shard = std::min(kMaxUsersPerShard, static_cast<double>(user_count) / shard_count);
+  return shard_count * (kEmptyShardBytes + kBytesPerDoubling * std::log2(1 + users_per_shard));
+}
+
+double ComputeRowMemoryLimit(double memory_limit_bytes) {
+  // The rest of the limit is for the buffers of a round, the row cache, and the monitor's margin.
+  constexpr double kRequiredMemoryShare = 0.65;
+  return kRequiredMemoryShare * memory_limit_bytes - kProcessBytes;
+}
+
+// A segment holds deltas of several shards of one primary, so it is deleted only once all of those have new
+// checkpoints. A step has room for the shards of two nodes, because shards move.
+double GetCompactionStepShare(size_t node_count) {
+  constexpr double kMinShare = 0.125;
+  return std::clamp(2.0 / node_count, kMinShare, 1.0);
+}
+
+double EstimatePeakScratchBytes(const RowBytes& rows, double usable_memory_bytes) {
+  const double cache_bytes = std::max(0.0, usable_memory_bytes - rows.required_memory);
+  return std::max(0.0, rows.spillable_memory + rows.spillable_growth - cache_bytes);
+}
+
+double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, size_t node_count,
+                             double copy_count) {
+  const double segment_bytes =
+      (1 + GetCompactionStepShare(node_count)) * (rows.checkpoints + rows.stored_growth) +
+      kMinGarbageShare * rows.checkpoints + rows.change_records;
+  return segment_bytes * copy_count + EstimatePeakScratchBytes(rows, usable_memory_bytes);
+}
+
+}  // namespace snapknn::coordinator

@@ -1,0 +1,52 @@
+// Converts counts of rows into memory and disk space, for the admission of writes and for the estimate of a
+// cluster's size. journal/design/limits.md compares the model with real nodes.
+#pragma once
+
+#include "protocol/cluster_config.h"
+#include "protocol/metadata.pb.h"
+
+namespace snapknn::coordinator {
+
+// The resident set of a node without data.
+constexpr double kProcessBytes = 32e6;
+// The rest of a disk limit is for removals, and for segments that await their deletion.
+constexpr double kUsableDiskShare = 0.95;
+// Obsolete rows may always amount to this share of the live ones, which bounds the rate of checkpoints.
+constexpr double kMinGarbageShare = 0.125;
+// The disks keep room for the records of KNN.CHANGES of this many snapshots that change every user.
+constexpr double kReservedChangeRecordCount = 256;
+constexpr double kDiskBlockBytes = 4096;
+
+// The sizes of all rows of a cluster.
+struct RowBytes {
+  double required_memory = 0;
+  double spillable_memory = 0;
+  double checkpoints = 0;  // The size of one copy.
+  // What removals and the rounds of admitted writes can add to `checkpoints` and to `spillable_memory`. They
+  // pass no admission, and no compaction frees these bytes before the next snapshots.
+  double stored_growth = 0;
+  double spillable_growth = 0;
+  double change_records = 0;  // The reserved room for one copy.
+};
+
+RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head);
+// Returns the part of those sizes that the backups of the shards take.
+RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count);
+// Returns the required memory of one copy of each of `shard_count` shards, apart from their rows.
+double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count);
+
+// Returns how much of RowBytes::required_memory a node can hold.
+double ComputeRowMemoryLimit(double memory_limit_bytes);
+
+// Returns the share of the shards whose new checkpoints exist beside the segments that they replace.
+double GetCompactionStepShare(size_t node_count);
+
+// Returns the size of all scratch files in the largest round. The row caches get the part of
+// `usable_memory_bytes` that is not required.
+double EstimatePeakScratchBytes(const RowBytes& rows, double usable_memory_bytes);
+
+// Returns the disk space that `rows` take during a compaction that follows the largest rounds.
+double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, size_t node_count,
+                             double copy_count);
+
+}  // namespace snapknn::coordinator

@@ -1,0 +1,288 @@
+#include "coordinator/placement/partition_owners.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <map>
+#include <random>
+#include <ranges>
+#include <set>
+
+#include "coordinator/placement/placement.h"
+
+namespace snapknn::coordinator {
+namespace {
+
+using rpc::NodeId;
+
+constexpr uint32_t kMaxDirectNodeCount = 64;
+
+// Applies changes of membership to a placement as the coordinator does. Loads are in units of one node of a
+// new plan.
+class PlacementModel {
+ public:
+  PlacementModel(uint32_t node_count, uint32_t region_count)
+      : placement(CreatePlacement({.node_count = node_count})) {
+    for (uint32_t node = 0; node < node_count; ++node) placement.add_members()->set_incarnation(1);
+    const std::vector<NodeId> nodes = ListEligibleNodes(placement);
+    placement.mutable_plan()->set_id(1);
+    for (uint32_t region = 0; region < region_count; ++region) {
+      placement.mutable_plan()->add_groups()->mutable_nodes()->Assign(
+          nodes.begin() + region * nodes.size() / region_count,
+          nodes.begin() + (region + 1) * nodes.size() / region_count);
+    }
+  }
+
+  // Each of these returns the load that moves until the placement is stable.
+  double LoseNode(NodeId node) { return SetIncarnation(node, 0); }
+  double StartNode(NodeId node) { return SetIncarnation(node, ++last_incarnation_); }
+  double AddNode() {
+    placement.add_members();
+    return StartNode(placement.members_size() - 1);
+  }
+  double DrainNode(NodeId node) {
+    placement.mutable_members(static_cast<int>(node))->set_is_draining(true);
+    const double moved_load = SettleOwners(pb::Placement(placement));
+    EXPECT_EQ(GetLoads()[node], 0);
+    *placement.mutable_members(static_cast<int>(node)) = {};
+    return moved_load;
+  }
+
+  std::map<NodeId, double> GetLoads() const {
+    std::map<NodeId, double> loads;
+    for (const pb::Plan::Group& group : placement.plan().groups()) {
+      for (const auto [node, count] : rpc::ListOwnerRuns(group, GetShardCount()))
+        loads[node] += 1.0 * count * rpc::GetGroupWeight(group) / GetShardCount();
+    }
+    return loads;
+  }
+
+  double GetMeanLoad() const {
+    double total = 0;
+    for (const auto& [node, load] : GetLoads()) total += load;
+    return total / ListEligibleNodes(placement).size();
+  }
+
+  double GetSkew() const { return std::ranges::max(GetLoads() | std::views::values) / GetMeanLoad(); }
+
+  // Counts the members and the relays of the largest group, and the 5 or 6 deliveries that every item has.
+  size_t CountMaxFanOut() const {
+    const rpc::Topology topology(placement);
+    const bool uses_relays = topology.GetLiveNodes().size() > kMaxDirectNodeCount;
+    size_t max_count = 0;
+    for (int region = 0; region < placement.plan().groups_size(); ++region) {
+      const std::vector<NodeId>& members = topology.GetGroup(1, region);
+      std::set<uint32_t> relay_groups;
+      for (const NodeId node : members) {
+        EXPECT_TRUE(topology.IsLive(node));
+        relay_groups.insert(topology.GetRelayGroup(node));
+      }
+      max_count = std::max(max_count, members.size() + (uses_relays ? 6 + relay_groups.size() : 5));
+    }
+    return max_count;
+  }
+
+  bool NeedsRegions() const { return NeedsNewRegions(placement, kMaxDirectNodeCount); }
+
+  pb::Placement placement;
+  std::map<NodeId, double> rebuilt_loads;  // What each node received in the first epoch of the last change.
+
+ private:
+  uint32_t GetShardCount() const { return placement.schema().shard_count(); }
+
+  double SetIncarnation(NodeId node, uint64_t incarnation) {
+    const pb::Placement previous = placement;
+    placement.mutable_members(static_cast<int>(node))->set_incarnation(incarnation);
+    return SettleOwners(previous);
+  }
+
+  std::vector<NodeId> ListOwners(const pb::Plan::Group& group) const {
+    std::vector<NodeId> owners;
+    for (const auto [node, count] : rpc::ListOwnerRuns(group, GetShardCount()))
+      owners.insert(owners.end(), count, node);
+    return owners;
+  }
+
+  std::map<NodeId, double> GetReceivedLoads(const pb::Plan& source, const pb::Plan& target) const {
+    std::map<NodeId, double> loads;
+    for (int region = 0; region < source.groups_size(); ++region) {
+      const pb::Plan::Group& group = target.groups(region);
+      if (group.SerializeAsString() == source.groups(region).SerializeAsString()) continue;
+      const std::vector<NodeId> old_owners = ListOwners(source.groups(region));
+      const std::vector<NodeId> new_owners = ListOwners(group);
+      EXPECT_EQ(new_owners.size(), GetShardCount());
+      for (size_t index = 0; index < new_owners.size(); ++index) {
+        if (old_owners[index] != new_owners[index])
+          loads[new_owners[index]] += 1.0 * group.weight() / GetShardCount();
+      }
+    }
+    return loads;
+  }
+
+  double SettleOwners(const pb::Placement& previous) {
+    ReplaceLostOwners(previous, placement, kMaxDirectNodeCount);
+    rebuilt_loads = GetReceivedLoads(previous.plan(), placement.plan());
+    double moved_load = 0;
+    for (const auto& [node, load] : rebuilt_loads) moved_load += load;
+    RebalanceOwners(placement, kMaxDirectNodeCount);
+    if (!placement.has_next_plan()) return moved_load;
+    for (const auto& [node, load] : GetReceivedLoads(placement.plan(), placement.next_plan()))
+      moved_load += load;
+    *placement.mutable_plan() = placement.next_plan();
+    RebalanceOwners(placement, kMaxDirectNodeCount);
+    EXPECT_FALSE(placement.has_next_plan()) << "a second rebalancing moves partitions again";
+    return moved_load;
+  }
+
+  uint64_t last_incarnation_ = 1;
+};
+
+struct PlanShape {
+  uint32_t node_count;
+  uint32_t region_count;
+};
+
+class PartitionOwnersTest : public testing::TestWithParam<PlanShape> {
+ protected:
+  void ExpectWithinLimits() const {
+    const double node_count = ListEligibleNodes(model_.placement).size();
+    EXPECT_FALSE(model_.NeedsRegions());
+    EXPECT_LE(model_.CountMaxFanOut(), 1.25 * std::sqrt(node_count) + 8);
+    EXPECT_LE(model_.GetSkew(), 1.13);
+  }
+
+  PlacementModel model_{GetParam().node_count, GetParam().region_count};
+};
+
+TEST_P(PartitionOwnersTest, LeavesANewPlanAsItIs) {
+  const pb::Placement before = model_.placement;
+  ReplaceLostOwners(before, model_.placement, kMaxDirectNodeCount);
+  RebalanceOwners(model_.placement, kMaxDirectNodeCount);
+  EXPECT_EQ(model_.placement.SerializeAsString(), before.SerializeAsString());
+  ExpectWithinLimits();
+}
+
+TEST_P(PartitionOwnersTest, SpreadsALostShareAndRestoresTheGroupsAtTheReturn) {
+  EXPECT_NEAR(model_.LoseNode(1), 1, 0.02);
+  EXPECT_GE(model_.rebuilt_loads.size(), std::min(GetParam().node_count / 2, 8U));
+  ExpectWithinLimits();
+
+  EXPECT_NEAR(model_.StartNode(1), 1, 0.02);
+  ExpectWithinLimits();
+  const rpc::Topology topology(model_.placement);
+  size_t member_count = 0;
+  for (uint32_t region = 0; region < GetParam().region_count; ++region)
+    member_count += topology.GetGroup(1, region).size();
+  EXPECT_EQ(member_count, GetParam().node_count);
+}
+
+TEST_P(PartitionOwnersTest, MovesOneShareFromADrainedNode) {
+  EXPECT_NEAR(model_.DrainNode(2), 1, 0.02);
+  EXPECT_THAT(model_.rebuilt_loads, testing::IsEmpty());
+  ExpectWithinLimits();
+}
+
+TEST_P(PartitionOwnersTest, MovesOneShareToAnAddedNode) {
+  EXPECT_LE(model_.AddNode(), 1.1);
+  EXPECT_GE(model_.GetLoads()[GetParam().node_count], 0.89 * model_.GetMeanLoad());
+  ExpectWithinLimits();
+}
+
+TEST_P(PartitionOwnersTest, StaysWithinItsLimitsOverARandomHistory) {
+  constexpr int kChangeCount = 200;
+  const int initial_count = static_cast<int>(GetParam().node_count);
+  const int max_deviation = std::clamp(initial_count / 6, 1, 8);
+  std::mt19937 random(initial_count);
+  std::vector<NodeId> down_nodes;
+  double total_shares = 0;
+  for (int change = 0; change < kChangeCount; ++change) {
+    SCOPED_TRACE(change);
+    const std::vector<NodeId> nodes = ListEligibleNodes(model_.placement);
+    const int deviation = static_cast<int>(nodes.size()) - initial_count;
+    const NodeId node = nodes[random() % nodes.size()];
+    const bool is_planned = random() % 2 == 0;
+    double share = model_.GetLoads()[node];
+    double moved_load = 0;
+    if (deviation == max_deviation || (deviation > -max_deviation && random() % 2 == 0)) {
+      moved_load = is_planned ? model_.DrainNode(node) : model_.LoseNode(node);
+      if (!is_planned) down_nodes.push_back(node);
+    } else if (is_planned || down_nodes.empty()) {
+      moved_load = model_.AddNode();
+      share = model_.GetLoads()[model_.placement.members_size() - 1];
+    } else {
+      moved_load = model_.StartNode(down_nodes.back());
+      share = model_.GetLoads()[down_nodes.back()];
+      down_nodes.pop_back();
+    }
+    EXPECT_LE(moved_load, 3 * share);
+    total_shares += moved_load / share;
+    EXPECT_FALSE(model_.NeedsRegions());
+    EXPECT_LE(model_.GetSkew(), 1.25);
+    if (change % 10 == 0) EXPECT_LE(model_.CountMaxFanOut(), 1.25 * std::sqrt(nodes.size() + 1) + 8);
+  }
+  EXPECT_LE(total_shares / kChangeCount, 1.5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, PartitionOwnersTest,
+                         testing::ValuesIn<std::vector<PlanShape>>({{4, 1},
+                                                                    {4, 2},
+                                                                    {4, 4},
+                                                                    {12, 3},
+                                                                    {12, 6},
+                                                                    {12, 12},
+                                                                    {38, 6},
+                                                                    {38, 19},
+                                                                    {38, 38},
+                                                                    {384, 20},
+                                                                    {384, 170},
+                                                                    {384, 384}}),
+                         [](const testing::TestParamInfo<PlanShape>& shape) {
+                           return std::to_string(shape.param.node_count) + "Nodes" +
+                                  std::to_string(shape.param.region_count) + "Regions";
+                         });
+
+TEST(PartitionOwnersChangeTest, NeedsNewRegionsForTwiceOrHalfTheNodes) {
+  PlacementModel growing(12, 3);
+  for (int count = 13; count <= 24; ++count) {
+    growing.AddNode();
+    if (count <= 16) EXPECT_FALSE(growing.NeedsRegions()) << count;
+  }
+  EXPECT_TRUE(growing.NeedsRegions());
+
+  PlacementModel shrinking(12, 3);
+  for (NodeId node = 0; node < 6; ++node) {
+    EXPECT_FALSE(shrinking.NeedsRegions()) << node;
+    shrinking.DrainNode(2 * node);
+  }
+  EXPECT_TRUE(shrinking.NeedsRegions());
+}
+
+TEST(PartitionOwnersChangeTest, SpreadsTheShareOfARestartedNodeUnlessManyHaveRestarted) {
+  PlacementModel model(12, 3);
+  model.StartNode(5);
+  EXPECT_GE(model.rebuilt_loads.size(), 6);
+  EXPECT_FALSE(model.rebuilt_loads.contains(5));
+
+  const pb::Placement previous = model.placement;
+  for (int node = 0; node < 4; ++node) model.placement.mutable_members(node)->set_incarnation(100);
+  ReplaceLostOwners(previous, model.placement, kMaxDirectNodeCount);
+  EXPECT_EQ(model.placement.plan().SerializeAsString(), previous.plan().SerializeAsString());
+}
+
+TEST(PartitionOwnersChangeTest, ReplacesAWholeLostGroupInBothPlansOfAReplan) {
+  PlacementModel model(12, 6);
+  *model.placement.mutable_next_plan() = PlacementModel(12, 3).placement.plan();
+  model.placement.mutable_next_plan()->set_id(2);
+  model.placement.set_moved_shard_count(100);
+  const pb::Placement previous = model.placement;
+  for (const int node : {0, 1}) model.placement.mutable_members(node)->clear_incarnation();
+  ReplaceLostOwners(previous, model.placement, kMaxDirectNodeCount);
+  RebalanceOwners(model.placement, kMaxDirectNodeCount);
+  const rpc::Topology topology(model.placement);
+  EXPECT_EQ(topology.GetPlans().size(), 2);
+  for (uint32_t shard = 0; shard < topology.GetShardCount(); ++shard)
+    EXPECT_TRUE(topology.IsLive(topology.GetOwner(0, shard)));
+}
+
+}  // namespace
+}  // namespace snapknn::coordinator

@@ -1,0 +1,79 @@
+// Runs rounds: each one consumes a range of the log, and may publish a snapshot.
+#pragma once
+
+#include "coordinator/log/log_range.h"
+#include "coordinator/log/sequencer.h"
+#include "coordinator/log/snapshot_schedule.h"
+#include "coordinator/rounds/replanner.h"
+#include "coordinator/state/phase.h"
+
+namespace snapknn::coordinator {
+
+class RoundRunner {
+ public:
+  RoundRunner(Term& term, const ClusterState& state, PhaseTracker& phases, const Membership& membership,
+              StepCaller& steps, Sequencer& sequencer, SnapshotSchedule& schedule, Replanner& replanner,
+              segments::SegmentClient& segment_client)
+      : term_(term),
+        state_(state),
+        phases_(phases),
+        membership_(membership),
+        steps_(steps),
+        sequencer_(sequencer),
+        schedule_(schedule),
+        replanner_(replanner),
+        segment_client_(segment_client) {}
+
+  struct Outcome {
+    uint64_t delta_bytes = 0;
+    RoundSample sample;  // Its total duration is left to the caller, which applies the commit.
+  };
+
+  // Returns once the round is committed. After an Error the epoch must end. A node searches at most
+  // `max_search_count` users.
+  Task<Outcome> RunRound(uint64_t max_search_count);
+
+ private:
+  struct Round {
+    LogProgress log;
+    std::optional<int64_t> cutoff_time_ms;  // Set if the round reaches the pending cutoff.
+    uint64_t max_search_count = 0;
+    pb::Counters counters;
+    RoundSample sample;
+    pb::ListVerification list_verification;
+    bool publishes = false;
+    std::vector<pb::StepReply::Deltas> deltas;
+    std::vector<pb::StepReply::Deltas> changed_users;
+    std::map<uint32_t, std::string> changed_user_ids;  // By shard. These are in no segment yet.
+  };
+
+  Task<StepResult> RunStep(Round& round, Phase phase, pb::StepRequest request,
+                           std::optional<std::vector<rpc::NodeId>> nodes = std::nullopt);
+  Task<StepResult> RunStep(Round& round, Phase phase, std::map<rpc::NodeId, pb::StepRequest> requests);
+  Task<> ConsumeLog(Round& round);
+  // Returns the first row of the last entry that the round leaves, if there is one.
+  Task<std::optional<uint64_t>> ScatterLog(Round& round, const LogRange& range);
+  Task<> ApplyChanges(Round& round);
+  // Of the candidates that `resolved` reports, `hot_count` become hot.
+  Task<> RouteChanges(Round& round, const StepResult& resolved, const pb::JoinMode& mode, uint64_t hot_count);
+  Task<> SearchUsers(Round& round, StepResult merge);
+  Task<> PrepareRound(Round& round);
+  Task<> StoreChangedUsers(Round& round);
+  Task<> CommitRound(Round& round);
+
+  bool NeedsFullRecompute(const pb::SnapshotRecord& old_gauges, uint64_t new_item_count) const;
+  uint32_t GetSearchLimit(const Round& round) const;
+
+  Term& term_;
+  const ClusterState& state_;
+  PhaseTracker& phases_;
+  const Membership& membership_;
+  StepCaller& steps_;
+  Sequencer& sequencer_;
+  SnapshotSchedule& schedule_;
+  Replanner& replanner_;
+  segments::SegmentClient& segment_client_;
+  uint64_t scanned_pairs_per_search_ = 0;  // This is the mean of the last round that searched.
+};
+
+}  // namespace snapknn::coordinator

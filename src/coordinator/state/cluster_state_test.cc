@@ -1,0 +1,32 @@
+#include "coordinator/state/cluster_state.h"
+
+#include <gtest/gtest.h>
+
+namespace snapknn::coordinator {
+namespace {
+
+// A new placement counts the segments that have no copy. A write in the same transaction must not be one of
+// them.
+TEST(TransactionTest, FinalEffectsSeeTheCopiesOfEveryAdoptedSegment) {
+  ClusterState state;
+  pb::Placement placement;
+  placement.add_members()->set_incarnation(7);
+  placement.mutable_plan()->add_groups()->add_nodes(0);
+  pb::StoredSegment stored;
+  stored.add_holders()->set_incarnation(7);
+
+  state.topology = std::make_shared<rpc::Topology>(placement);
+  Transaction transaction(state);
+  transaction.PutRow(state.placement, 0, placement);
+  std::optional<int> copy_count;
+  transaction.RunAfterAllChanges(
+      [&] { copy_count = state.segments.LocateSegment(stored.segment()).nodes_size(); });
+  pb::LogRecord record;
+  *record.add_entries()->mutable_segment() = transaction.AdoptSegment(stored);
+  transaction.PutRow(state.log, 1, record);
+  transaction.ApplyToState();
+  EXPECT_EQ(copy_count, 1);
+}
+
+}  // namespace
+}  // namespace snapknn::coordinator

@@ -1,0 +1,55 @@
+#include "engine/history/checkpoint_reader.h"
+
+#include <numeric>
+
+namespace snapknn::engine {
+
+CheckpointReader::CheckpointReader(Shard& shard, uint64_t round)
+    : shard_(shard),
+      round_(round),
+      slot_count_(shard.users->GetUsers().size()),
+      item_rows_(shard.items->FindRows([](const ItemShard::Item& item) { return item.is_live; })),
+      exclusions_(shard.exclusions->ListVersions()) {
+  SNAPKNN_CHECK(!std::exchange(shard.has_checkpoint_reader, true));
+  item_states_.reserve(item_rows_.size());
+  for (const row_store::RowId row : item_rows_) item_states_.push_back(shard.items->GetItem(row).GetState());
+}
+
+bool CheckpointReader::IsFinished() const {
+  return next_slot_ == slot_count_ && next_item_ == item_rows_.size() && exclusions_.empty();
+}
+
+std::string CheckpointReader::ReadItems(size_t max_bytes) {
+  const size_t count = std::min(item_rows_.size() - next_item_,
+                                max_bytes / GetStoredItemBytes(shard_.items->GetDimension()) + 1);
+  if (count == 0) return {};
+  ItemChanges changes;
+  changes.inserted.vectors = shard_.items->ReadVectors(std::span(item_rows_).subspan(next_item_, count));
+  for (const size_t end = next_item_ + count; next_item_ < end; ++next_item_)
+    changes.inserted.AddRow(shard_.items->GetItem(item_rows_[next_item_]).id, {}, item_states_[next_item_]);
+  return std::move(changes.EncodeDeltas(max_bytes).at(0));
+}
+
+PendingSegment CheckpointReader::ReadSegment(size_t segment_bytes) {
+  // The disk reads of one batch overlap. A batch of typical users fills a quarter of the segment at most.
+  const size_t batch_size = std::clamp<size_t>(segment_bytes / 8192, 1, 1024);
+  std::string user_section;
+  while (next_slot_ < slot_count_ && user_section.size() < segment_bytes) {
+    std::vector<Slot> slots(std::min(batch_size, slot_count_ - next_slot_));
+    std::iota(slots.begin(), slots.end(), next_slot_);
+    next_slot_ += slots.size();
+    shard_.users->EncodeUsers(slots, round_, user_section);
+  }
+  const size_t remaining_bytes = segment_bytes - std::min(segment_bytes, user_section.size());
+  std::string primary_section = ReadItems(remaining_bytes);
+  for (; !exclusions_.empty() && primary_section.size() < remaining_bytes; exclusions_.pop_back()) {
+    const auto& [user_id, version] = exclusions_.back();
+    primary_section += ExclusionShard::EncodeEdit(user_id, false, shard_.exclusions->ReadIds(version));
+  }
+  PendingSegment segment;
+  segment.AddSection(shard_.index, GetUserSection(shard_.index), std::move(user_section));
+  segment.AddSection(shard_.index, GetPrimarySection(shard_.index), std::move(primary_section));
+  return segment;
+}
+
+}  // namespace snapknn::engine

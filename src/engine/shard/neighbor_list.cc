@@ -1,0 +1,45 @@
+#include "engine/shard/neighbor_list.h"
+
+#include <algorithm>
+
+namespace snapknn::engine {
+
+void ListPolicy::TrimList(NeighborList& list, HotPredicate is_hot) const {
+  size_t kept_count = 0;
+  uint32_t hot_count = 0;
+  uint32_t ordinary_count = 0;
+  Neighbor last_hot_entry = kUnbounded;
+  Neighbor target_entry = kUnbounded;
+  for (const Neighbor entry : list.entries) {
+    if (entry > list.ball) break;
+    if (!is_hot(entry.item_id)) {
+      if (++ordinary_count == target_length) target_entry = entry;
+    } else if (entry > list.hot_bound) {
+      continue;
+    } else if (++hot_count > GetMaxHotLength()) {
+      list.hot_bound = last_hot_entry;
+      continue;
+    } else {
+      last_hot_entry = entry;
+    }
+    list.entries[kept_count++] = entry;
+  }
+  list.entries.resize(kept_count);
+  if (ordinary_count > GetMaxLength()) {
+    list.ball = target_entry;
+    list.entries.erase(std::upper_bound(list.entries.begin(), list.entries.end(), list.ball),
+                       list.entries.end());
+  }
+  if (list.hot_bound >= list.ball) list.hot_bound = kUnbounded;
+}
+
+void AddHotEntries(NeighborList& list, std::span<const Neighbor> hits, uint32_t limit) {
+  if (hits.size() == limit) list.hot_bound = std::min(list.hot_bound, hits.back());
+  std::vector<Neighbor> entries;
+  entries.reserve(list.entries.size() + hits.size());
+  std::set_union(list.entries.begin(), list.entries.end(), hits.begin(), hits.end(),
+                 std::back_inserter(entries));
+  list.entries = std::move(entries);
+}
+
+}  // namespace snapknn::engine

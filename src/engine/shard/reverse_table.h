@@ -1,0 +1,60 @@
+// Finds the lists of a shard that may hold given items, without reading the lists.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "base/parallel.h"
+#include "engine/shard/posting_stripe.h"
+
+namespace snapknn::engine {
+
+// The multiset of a shard's (item hash, slot) pairs, at about 4.5 bytes each. It is built from the lists
+// once, and then told of every entry that joins or leaves a list. A table that was never built (a backup's)
+// ignores those calls and takes no memory.
+//
+// The pairs are divided by hash into stripes, which log their changes. Each logged change and each scan of a
+// log earns credit, for which the stripes are compacted in turn. So no call does work in proportion to the
+// table (journal/design/removals.md).
+class ReverseTable {
+ public:
+  using ListVisitor = absl::FunctionRef<void(uint32_t slot, std::span<const uint64_t> item_ids)>;
+  // Calls its argument for each list, in ascending order of the slot.
+  using ListScanner = absl::FunctionRef<void(ListVisitor)>;
+
+  bool IsBuilt() const { return !stripes_.empty(); }
+  // Does nothing if the table is built.
+  void BuildTable(ListScanner scan_lists, ParallelRunner& runner);
+
+  void AddEntry(uint32_t slot, uint64_t item_id) { LogChange(slot, item_id, /*is_removal=*/false); }
+  // The list must have held the item.
+  void RemoveEntry(uint32_t slot, uint64_t item_id) { LogChange(slot, item_id, /*is_removal=*/true); }
+
+  // Returns, in ascending order of the slot, pairs that include every list entry that is a member of `items`.
+  // Pairs may repeat. The slots are below `slot_count`. Builds the table if necessary. Returns nothing if
+  // the caller should read all lists instead: if that is faster, or if the pairs would exceed `max_count`.
+  std::optional<std::vector<Posting>> FindPostings(const IdFilter& items, uint32_t slot_count,
+                                                   ListScanner scan_lists, size_t max_count = SIZE_MAX);
+
+ private:
+  // The unit of credit is the copy of one posting. With this much per change, the logs together hold at
+  // most an eighth as many changes as there are postings.
+  static constexpr int64_t kCreditPerChange = 8;
+
+  void LogChange(uint32_t slot, uint64_t item_id, bool is_removal) {
+    if (!IsBuilt()) return;
+    const uint32_t hash = HashItemId(item_id);
+    stripes_[PostingStripe::GetStripeIndex(hash)].LogChange(hash, slot, is_removal);
+    credit_ += kCreditPerChange;
+    if (credit_ > 0) CompactStripes();
+  }
+  // Compacts stripes until credit_ is used up.
+  void CompactStripes();
+
+  std::vector<PostingStripe> stripes_;
+  size_t next_stripe_ = 0;
+  int64_t credit_ = 0;
+};
+
+}  // namespace snapknn::engine

@@ -1,0 +1,124 @@
+// The methods of UserShard that revert, merge and free undo records.
+#include <algorithm>
+
+#include "base/probe.h"
+#include "engine/shard/past_version.h"
+#include "engine/shard/user_shard.h"
+
+namespace snapknn::engine {
+
+void UserShard::AbortRound(uint64_t round) {
+  // TakeChanges would store the open delta, which throws if the row cache has no capacity.
+  open_delta_.clear();
+  changes_ = {};
+  if (undo_logs_.empty() || undo_logs_.back().round != round) return;
+  std::vector<Slot> slots;
+  for (Slot slot = 0; slot < users_.size(); ++slot) {
+    if (users_[slot].undo.round == round) slots.push_back(slot);
+  }
+  VisitSlots(slots, [&](size_t index) {
+    User& user = users_[slots[index]];
+    if (reverse_table_.IsBuilt()) {
+      const PinnedList list = ReadList(slots[index]);
+      for (const uint64_t id : list.GetIds()) reverse_table_.RemoveEntry(slots[index], id);
+    }
+    const std::lock_guard user_lock(GetUserMutex(user.id));
+    while (user.undo.round == round) {
+      const UndoRecord& record = *user.undo.record;
+      const UserVersion aborted = user;
+      const auto restore_version = [&] {
+        user.undo = record.previous;
+        SetVersion(slots[index], record.version);
+      };
+      if (aborted.list_row.IsAllocated() && aborted.list_row == record.version.list_row &&
+          !aborted.HasPatch()) {
+        lists_.GetStore(aborted.list_row).ModifyRow(aborted.list_row.id, [&](std::byte* row) {
+          ListEditor list({row, aborted.list_row.GetBytes()}, aborted.list_size);
+          record.RevertEntries(list);
+          restore_version();
+        });
+      } else {
+        restore_version();
+        aborted.HasPatch() ? patches_.FreeRow(aborted.patch_row) : lists_.FreeRow(aborted.list_row);
+        if (aborted.vector_row != user.vector_row && aborted.vector_row != row_store::kNoRow)
+          vectors_.FreeRow(aborted.vector_row);
+      }
+    }
+  });
+  undo_logs_.pop_back();
+  if (!reverse_table_.IsBuilt()) return;
+  VisitSlots(slots, [&](size_t index) {
+    const PinnedList list = ReadList(slots[index]);
+    for (const uint64_t id : list.GetIds()) reverse_table_.AddEntry(slots[index], id);
+  });
+}
+
+// Any number of rounds may run between two snapshots. Nobody reads their versions, so each user needs only
+// one record, which leads to the newest snapshot.
+void UserShard::MergeUnpublishedUndoLogs() {
+  constexpr size_t kMaxRecordsPerUser = 2;
+  // A log and the unused part of its buffer take about as much memory as this many records.
+  constexpr size_t kOverheadRecordCount = 32;
+  const auto first_log =
+      std::ranges::find_if(undo_logs_, [&](const UndoLog& log) { return log.round > published_round_; });
+  size_t record_count = 0;
+  for (auto log = first_log; log != undo_logs_.end(); ++log)
+    record_count += log->record_count + (log == first_log ? 0 : kOverheadRecordCount);
+  if (record_count <= kMaxRecordsPerUser * users_.size()) return;
+
+  CountProbe("undo_logs_merged");
+  round_ = undo_logs_.back().round;
+  UndoLog& merged_log = undo_logs_.emplace_back(round_);
+  for (Slot slot = 0; slot < users_.size(); ++slot) {
+    CountIterationAndYield();
+    User& user = users_[slot];
+    if (user.undo.round <= published_round_) continue;
+    const PastVersion published(user, published_round_);
+    const SizedRow row = published.GetListRow();
+    if (published.HasRowEdits() && user.list_row == row) EditCopy(slot, {}, user.list_size);
+    UndoLink previous = user.undo;
+    while (previous.round > published_round_) previous = previous.record->previous;
+    const UndoLink link = merged_log.AddRecord({previous, published.GetVersion()}, {}, {});
+
+    const std::lock_guard user_lock(GetUserMutex(user.id));
+    if (!published.HasRowEdits()) {
+      user.undo = link;
+      continue;
+    }
+    lists_.GetStore(row).ModifyRow(row.id, [&](std::byte* bytes) {
+      published.RevertRowEdits({bytes, row.GetBytes()});
+      user.undo = link;
+    });
+  }
+  for (auto log = first_log; &*log != &merged_log; log = undo_logs_.erase(log)) {
+    FreeRows(log->unpublished_rows);
+    merged_log.published_rows.AddRows(log->published_rows);
+  }
+}
+
+void UserShard::ReclaimVersions(uint64_t oldest_round) {
+  {
+    const std::lock_guard table_lock(table_mutex_);
+    oldest_round_ = std::max(oldest_round_, oldest_round);
+  }
+  std::erase_if(absent_slots_, [&](Slot slot) {
+    CountIterationAndYield();
+    const User& user = users_[slot];
+    if (user.state != UserState::kAbsent || FindSlot(user.id) != slot) return true;
+    if (user.undo.round > oldest_round_) return false;
+    free_slots_.push_back(slot);
+    const std::lock_guard table_lock(table_mutex_);
+    slots_.EraseValue(user.id, slot);
+    return true;
+  });
+  published_round_ = std::max(published_round_, oldest_round_);
+  MergeUnpublishedUndoLogs();
+  for (UndoLog& log : undo_logs_) FreeRows(log.unpublished_rows);
+  if (undo_logs_.empty() || undo_logs_.front().round > oldest_round_) return;
+  // Readers that passed the check of oldest_round_ before it changed still hold their users' mutexes.
+  for (std::mutex& mutex : user_mutexes_) const std::lock_guard user_lock(mutex);
+  for (; !undo_logs_.empty() && undo_logs_.front().round <= oldest_round_; undo_logs_.pop_front())
+    FreeRows(undo_logs_.front().published_rows);
+}
+
+}  // namespace snapknn::engine

@@ -1,0 +1,74 @@
+#include "engine/steps/scatter_step.h"
+
+#include <gmock/gmock.h>
+
+#include "testing/single_node.h"
+
+namespace snapknn::engine {
+namespace {
+
+// The position, the kind, the ID and the vector of an operation. Its order is that of the log here.
+using Operation = std::tuple<uint64_t, int, uint64_t, std::vector<float>>;
+
+template <typename... Types>
+void TakeOperations(Inbox& inbox, std::vector<Operation>& operations) {
+  const auto add_rows = [&](int kind, const auto& rows) {
+    for (size_t row = 0; row < rows.GetSize(); ++row) {
+      const std::span vector = rows.GetVector(row);
+      operations.emplace_back(rows.attributes[row].position, kind, rows.ids[row],
+                              std::vector(vector.begin(), vector.end()));
+    }
+  };
+  const size_t old_size = operations.size();
+  (add_rows(Types::kKind, inbox.TakeRows<Types>()), ...);
+  std::sort(operations.begin() + old_size, operations.end());
+}
+
+TEST(ScatterStepTest, SlicesOfAnySizeSendEachOperationOnceAndInOrder) {
+  const std::string ids(ViewBytes(std::vector<uint64_t>{1, 2, 3}));
+  const std::string vectors(ViewBytes(std::vector<float>{4, 5, 6}));
+  pb::WriteBatch batch;
+  for (int index = 0; index < 3; ++index) {
+    pb::WriteRequest& write = *batch.add_requests();
+    for (std::string* field :
+         {write.mutable_item_ids(), write.mutable_updated_item_ids(), write.mutable_expired_item_ids(),
+          write.mutable_user_ids(), write.mutable_deleted_user_ids(), write.mutable_excluded_user_ids(),
+          write.mutable_excluded_item_ids()})
+      *field = ids;
+    for (std::string* field :
+         {write.mutable_item_vectors(), write.mutable_updated_item_vectors(), write.mutable_user_vectors()})
+      *field = vectors;
+  }
+  // Returns the operations and the number of slices.
+  const auto scatter_entry = [&](std::optional<double> max_bytes) {
+    SingleNode node({1, Metric::kL2}, {1, 2}, 1);
+    pb::StepRequest::Scatter request;
+    pb::StepRequest::Scatter::Input& input = *request.add_inputs();
+    input.mutable_entry()->set_request_count(3);
+    input.mutable_entry()->add_skipped_indices(1);
+    if (max_bytes) input.mutable_slice()->set_max_bytes(*max_bytes);
+    std::vector<Operation> operations;
+    for (size_t slice_count = 1;; ++slice_count) {
+      const std::string bytes = batch.SerializeAsString();
+      const size_t part_bytes = max_bytes ? 1 + static_cast<size_t>(*max_bytes) % 100 : bytes.size();
+      WriteBatchParts parts;
+      for (size_t offset = 0; offset < bytes.size(); offset += part_bytes)
+        parts.emplace_back(ShareBytes(bytes.substr(offset, part_bytes)));
+      node.reply.Clear();
+      ScatterWrites(node.context, request, {&parts, 1});
+      node.inbox.AddMessages(node.outbox.TakeLocalMessages());
+      TakeOperations<ItemInserts, ItemUpdates, ItemExpiries, UserWrites, UserDeletions, Exclusions>(
+          node.inbox, operations);
+      if (!node.reply.scattered_slice().has_next_row()) return std::pair(operations, slice_count);
+      input.mutable_slice()->set_first_row(node.reply.scattered_slice().next_row());
+    }
+  };
+  const std::vector<Operation> expected = scatter_entry(std::nullopt).first;
+  ASSERT_EQ(expected.size(), 2 * 6 * 3);
+  EXPECT_EQ(scatter_entry(1).second, expected.size());
+  for (int max_bytes = 1; max_bytes < 2500; max_bytes += 37)
+    EXPECT_EQ(scatter_entry(max_bytes).first, expected) << max_bytes;
+}
+
+}  // namespace
+}  // namespace snapknn::engine

@@ -1,0 +1,58 @@
+// The searches that a node's primaries run in one round.
+#pragma once
+
+#include "engine/steps/merge_step.h"
+
+namespace snapknn::engine {
+
+// Returns how many results to ask of each member of a group for the best `target_length` items of its region.
+uint16_t GetHomeLimit(uint32_t target_length, size_t member_count);
+
+// A query is searched first in its home region, which gives a bound, and then only in the other regions that
+// the bound crosses. No pair is scanned twice. A query that has a seed goes to all regions that the seed
+// crosses at once. Users with one vector share one query, which ignores their exclusions and fetches that
+// many more items instead.
+//
+// The search of a ready user verifies its list. The list keeps its bounds, so a correct one is not edited.
+class SearchBatch {
+ public:
+  void SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds);
+  void SendRemoteQueries(StepContext& context);
+  // Adds the hot items and stores the new lists.
+  void StoreLists(StepContext& context, const index::VersionedItemIndex& hot_items);
+
+ private:
+  // The limit of a key is the length of its queries.
+  using RowsByRegion = std::map<BatchTarget, std::vector<uint32_t>>;
+
+  // Returns the number of ordinary items that the query at `row` fetches.
+  uint16_t GetLength(const StepContext& context, size_t row) const {
+    return (verifies_lists_ ? context.policy.GetMaxLength() + 1 : context.policy.target_length) +
+           extra_lengths_[row];
+  }
+  void CreateQueries(StepContext& context);
+  void SendQueries(StepContext& context, const RowsByRegion& rows_by_region,
+                   absl::FunctionRef<uint16_t(BatchTarget)> get_limit) const;
+  // Returns the queries at `rows` whose bounds cross each region of each plan, apart from the regions that
+  // they have searched.
+  RowsByRegion FindUnsearchedRegions(StepContext& context, std::span<const uint32_t> rows) const;
+  // Merges the hits that have arrived, and lowers each bound to where the candidates are known to be
+  // complete.
+  void CollectHits(StepContext& context);
+
+  PrimarySlots slots_;
+  bool verifies_lists_ = false;  // Some users are ready, so the queries must reach beyond the longest list.
+  std::vector<std::vector<uint32_t>> slot_rows_;  // Each element of slots_ has the row of its query here.
+
+  // A query has the ID of its first user. The vectors below have one element per query.
+  BallRows queries_;
+  absl::flat_hash_map<uint64_t, uint32_t> rows_by_id_;
+  std::vector<std::vector<uint64_t>> excluded_ids_;
+  // A shared query fetches this many items beyond the target length, so that each of its users can drop its
+  // excluded items.
+  std::vector<uint16_t> extra_lengths_;
+  std::vector<uint32_t> searched_regions_;  // An element may also be kNoRegion or kAllRegions.
+  std::vector<std::vector<Neighbor>> candidates_;
+};
+
+}  // namespace snapknn::engine

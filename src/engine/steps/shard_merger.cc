@@ -1,0 +1,227 @@
+#include "engine/steps/shard_merger.h"
+
+#include "base/probe.h"
+#include "engine/rows/radix_sort.h"
+
+namespace snapknn::engine {
+namespace {
+
+// Removes and returns the leading elements that belong to `slot`.
+template <typename Element, typename SlotGetter>
+std::span<const Element> TakePrefix(std::span<const Element>& elements, Slot slot, SlotGetter get_slot) {
+  size_t count = 0;
+  while (count < elements.size() && std::invoke(get_slot, elements[count]) == slot) ++count;
+  return std::exchange(elements, elements.subspan(count)).first(count);
+}
+
+// Returns one plus the index of `id` among the distinct `ids`, or 0. The loop has no branch, so that it
+// compiles to vector instructions.
+[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] uint64_t FindIdNumber(
+    const uint64_t* ids, size_t count, uint64_t id) {
+  uint64_t number = 0;
+  for (size_t index = 0; index < count; ++index) number |= ids[index] == id ? index + 1 : 0;
+  return number;
+}
+
+}  // namespace
+
+// Replaces each user ID with its slot, and sorts by that.
+void ShardMerger::SortHits(std::vector<UserHit>& hits) const {
+  constexpr size_t kPrefetchDistance = 16;
+  for (size_t index = 0; index < hits.size(); ++index) {
+    CountIterationAndYield();
+    users_.PrefetchSlot(hits[std::min(index + kPrefetchDistance, hits.size() - 1)].user);
+    const std::optional<Slot> slot = users_.FindSlot(hits[index].user);
+    SNAPKNN_CHECK(slot.has_value());
+    hits[index].user = *slot;
+  }
+  SortByKey(hits, users_.GetUsers().size(), &UserHit::user);
+}
+
+void ShardMerger::ApplyRemovalsAndHits(const IdFilter& removed, std::span<const Posting> excluded_entries,
+                                       std::vector<UserHit> hits) {
+  SortHits(hits);
+  std::erase_if(hits, [&](const UserHit& hit) {
+    if (hit.neighbor != index::kBurstMarker) return false;
+    if (users_.GetUsers()[hit.user].state == UserState::kReady) burst_slots_.AddSlot(hit.user);
+    return true;
+  });
+  // Sorting the postings copies them.
+  auto found_postings = users_.FindPostings(removed, context_.GetTaskBytes() / sizeof(Posting) / 2);
+  scanned_removals_ = found_postings ? nullptr : &removed;
+  if (!found_postings) CountProbe("list_scan");
+  std::vector<Posting> postings = std::move(found_postings).value_or(std::vector<Posting>());
+  if (!excluded_entries.empty()) {
+    postings.insert(postings.end(), excluded_entries.begin(), excluded_entries.end());
+    SortByKey(postings, users_.GetUsers().size(), &Posting::slot);
+  }
+  SlotSet slot_set;
+  if (scanned_removals_ != nullptr) {
+    for (const Slot slot : users_.FindReadySlots()) slot_set.AddSlot(slot);
+  }
+  for (const UserHit& hit : hits) slot_set.AddSlot(hit.user);
+  for (const Posting& posting : postings) slot_set.AddSlot(posting.slot);
+  const std::vector<Slot> slots = slot_set.ListSlots();
+
+  std::span<const UserHit> next_hits = hits;
+  std::span<const Posting> next_postings = postings;
+  users_.VisitSlots(slots, [&](size_t index) {
+    const Slot slot = slots[index];
+    EditList(slot, TakePrefix(next_postings, slot, &Posting::slot),
+             TakePrefix(next_hits, slot, &UserHit::user));
+  });
+}
+
+void ShardMerger::FindRemovedIndices(const ListView& list, std::span<const Posting> postings) {
+  removed_indices_.clear();
+  if (scanned_removals_ != nullptr) scanned_removals_->FindMembers(list.GetIds(), removed_indices_);
+  for (const Posting& posting : postings) {
+    if (const uint64_t number = FindIdNumber(list.GetIds().data(), list.GetSize(), posting.item_id))
+      removed_indices_.push_back(number - 1);
+  }
+  if (removed_indices_.size() > 1) SortAndDeduplicate(removed_indices_);
+}
+
+void ShardMerger::FindAddedEntries(uint64_t user_id, const ListView& list, std::span<const UserHit> hits) {
+  added_entries_.clear();
+  for (const auto& [slot, entry] : hits) {
+    if (entry <= list.GetBall() && (entry <= list.GetHotBound() || !hot_items_.ContainsItem(entry.item_id)))
+      added_entries_.push_back(entry);
+  }
+  if (added_entries_.empty()) return;
+  if (const ExclusionShard::Version version = exclusions_.GetVersion(user_id); version.id_count > 0) {
+    const std::vector<uint64_t> excluded_ids = exclusions_.ReadIds(version);
+    std::erase_if(added_entries_, [&](const Neighbor& entry) {
+      return FindIdNumber(excluded_ids.data(), excluded_ids.size(), entry.item_id) != 0;
+    });
+  }
+  if (added_entries_.size() > 1) std::ranges::sort(added_entries_);
+}
+
+void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::span<const UserHit> hits) {
+  const User& user = users_.GetUsers()[slot];
+  // A user that this round has changed or deleted drops its hits.
+  if (user.state != UserState::kReady) return;
+  const PinnedList list = users_.ReadList(slot);
+  FindRemovedIndices(list, postings);
+  FindAddedEntries(user.id, list, hits);
+  if (removed_indices_.empty() && added_entries_.empty()) return;
+
+  const size_t size = list.GetSize() - removed_indices_.size() + added_entries_.size();
+  shortened_list_count_ += !removed_indices_.empty();
+  lost_entry_count_ += list.GetSize() - size;
+  if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
+  if (size <= context_.policy.GetMaxLength() || added_entries_.empty()) {
+    return users_.EditUser(slot,
+                           {.user_id = user.id,
+                            .removed_indices = ViewBytes(removed_indices_),
+                            .added_entries = ViewBytes(added_entries_)},
+                           &list);
+  }
+  NeighborList long_list = list.CopyList();
+  std::vector<Neighbor>& entries = long_list.entries;
+  for (size_t rank = removed_indices_.size(); rank-- > 0;)
+    entries.erase(entries.begin() + removed_indices_[rank]);
+  const auto first_added = entries.insert(entries.end(), added_entries_.begin(), added_entries_.end());
+  std::inplace_merge(entries.begin(), first_added, entries.end());
+  StoreList(slot, list, std::move(long_list));
+}
+
+void ShardMerger::ApplyLimits(std::vector<UserHit> limits) {
+  SortHits(limits);
+  for (const auto& [slot, limit] : limits) {
+    if (users_.GetUsers()[slot].state != UserState::kReady) continue;
+    const PinnedList old_list = users_.ReadList(slot);
+    if (limit >= old_list.GetBall()) continue;
+    NeighborList list = old_list.CopyList();
+    list.ball = limit;
+    StoreList(slot, old_list, std::move(list));
+    // The user may have excluded the hits up to the limit.
+    unverified_slots_.AddSlot(slot);
+  }
+}
+
+void ShardMerger::MatchBurst(const index::VersionedItemIndex& burst) {
+  CountProbe("hot_burst");
+  AddHotItems(burst, burst_slots_.ListSlots(), /*is_repair=*/false);
+}
+
+void ShardMerger::AddHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots,
+                              bool is_repair) {
+  constexpr size_t kMinBatchSize = 48;
+  const size_t batch_size =
+      std::max(kMinBatchSize,
+               context_.GetTaskRowCount(context_.GetQueryBytes(context_.policy.GetMaxHotLength()), 4096));
+  while (!slots.empty() && !context_.stop.stop_requested()) {
+    const size_t count = shard_.CountSearchableSlots(slots, batch_size);
+    SearchHotItems(items, slots.first(count), is_repair);
+    slots = slots.subspan(count);
+  }
+}
+
+void ShardMerger::SearchHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots,
+                                 bool is_repair) {
+  const std::vector<float> vectors = users_.ReadVectors(slots);
+  const uint32_t limit = context_.policy.GetMaxHotLength();
+  std::vector<std::vector<uint64_t>> excluded_ids(slots.size());
+  std::vector<index::ItemQuery> queries;
+  const auto add_query = [&](size_t index) {
+    const PinnedList list = users_.ReadList(slots[index]);
+    excluded_ids[index] = exclusions_.ReadSortedIds(users_.GetUsers()[slots[index]].id);
+    queries.push_back({.vector = &vectors[index * context_.space.dimension],
+                       .limit = limit,
+                       .bound = is_repair ? list.GetBall() : std::min(list.GetBall(), list.GetHotBound()),
+                       .excluded_ids = excluded_ids[index]});
+  };
+  users_.VisitSlots(slots, add_query, kListBoundsBytes);
+  const std::vector<std::vector<Neighbor>> hits =
+      context_.CountPairs(items.SearchCurrent(queries, context_.runner, context_.stop)).hits;
+  users_.VisitSlots(slots, [&](size_t index) {
+    if (!is_repair && hits[index].empty()) return;
+    const PinnedList old_list = users_.ReadList(slots[index]);
+    NeighborList list = old_list.CopyList();
+    if (is_repair) list.hot_bound = kUnbounded;
+    AddHotEntries(list, hits[index], limit);
+    StoreList(slots[index], old_list, std::move(list), hits[index]);
+  });
+}
+
+void ShardMerger::RepairLists() {
+  const ListPolicy& policy = context_.policy;
+  const std::vector<Slot> slots = unverified_slots_.ListSlots();
+  std::vector<Slot> repaired_slots;
+  for (const Slot slot : slots) {
+    const PinnedList list = users_.ReadList(slot);
+    if (!policy.IsProven(list) && list.GetHotBound() != kUnbounded) repaired_slots.push_back(slot);
+  }
+  AddHotItems(hot_items_, repaired_slots, /*is_repair=*/true);
+
+  uint64_t refill_count = 0;
+  for (const Slot slot : slots) {
+    if (policy.IsProven(users_.ReadList(slot))) continue;
+    users_.ResetUser(slot, UserState::kPending);
+    ++refill_count;
+  }
+  pb::Counters counters;
+  counters.mutable_record()->set_repair_count(repaired_slots.size());
+  counters.mutable_record()->set_refill_count(refill_count);
+  counters.mutable_record()->set_shortened_list_count(shortened_list_count_);
+  counters.set_lost_entry_count(lost_entry_count_);
+  context_.AddCounters(counters);
+  if (!repaired_slots.empty()) CountProbe("hot_repair");
+  if (refill_count > 0) CountProbe("refill");
+}
+
+void ShardMerger::StoreList(Slot slot, const ListView& old_list, NeighborList list,
+                            std::span<const Neighbor> hot_entries) {
+  for (const uint64_t id : old_list.GetIds()) hot_items_.PrefetchItem(id);
+  // TrimList tests the entries in ascending order.
+  context_.policy.TrimList(list, [&](uint64_t id) {
+    if (hot_entries.empty() || hot_entries.front().item_id != id) return hot_items_.ContainsItem(id);
+    hot_entries = hot_entries.subspan(1);
+    return true;
+  });
+  users_.SetList(slot, list, &old_list);
+}
+
+}  // namespace snapknn::engine

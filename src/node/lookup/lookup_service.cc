@@ -1,0 +1,79 @@
+#include "node/lookup/lookup_service.h"
+
+namespace snapknn::node {
+
+LookupService::LookupService(Runtime& runtime, uint32_t k, engine::Engine& engine, CoordinatorLink& link,
+                             ListFetcher& fetcher)
+    : k_(k),
+      engine_(engine),
+      link_(link),
+      fetcher_(fetcher),
+      slicer_(runtime, std::bind_front(&LookupService::StartSmallLookup, this)),
+      refresh_scheduler_(runtime) {}
+
+std::optional<Error> LookupService::ValidateRequest(const LookupRequest& request) const {
+  if (request.count > k_)
+    return Error(ErrorCode::kInvalid, "COUNT is {}, but must be from 1 to k = {}", request.count, k_);
+  if (request.user_ids.size() > kMaxLookupUsers) {
+    return Error(ErrorCode::kInvalid, "USERS has {} IDs, but the limit is {}", request.user_ids.size(),
+                 kMaxLookupUsers);
+  }
+  return std::nullopt;
+}
+
+bool LookupService::IsSnapshotKnown(const LookupRequest& request) const {
+  const auto& snapshots = engine_.GetPublication().snapshots();
+  return !snapshots.empty() && snapshots.rbegin()->snapshot() >= request.snapshot;
+}
+
+void LookupService::StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback) {
+  if (std::optional<Error> error = ValidateRequest(request)) return callback(*std::move(error));
+  request.IsLarge() ? slicer_.StartLookup(request, std::move(callback))
+                    : StartSmallLookup(request, std::move(callback));
+}
+
+void LookupService::StartSmallLookup(const LookupRequest& request, Callback<LookupReply>&& callback) {
+  const bool is_latest = request.mode == LookupRequest::Mode::kLatest;
+  size_t& waiting_count = waiting_counts_[static_cast<size_t>(request.mode)];
+  if (waiting_count == 0 &&
+      ((!is_latest && IsSnapshotKnown(request)) || link_.IsPublicationCurrent(request.receive_time))) {
+    return AnswerRequest(request, std::move(callback));
+  }
+  ++waiting_count;
+  link_.RefreshPublication(
+      [this, request = request, callback = std::move(callback)](bool is_refreshed) mutable {
+        refresh_scheduler_.RunWork(
+            [this, is_refreshed, request = std::move(request), callback = std::move(callback)]() mutable {
+              ResumeLookup(request, is_refreshed, std::move(callback));
+            });
+      });
+}
+
+void LookupService::ResumeLookup(const LookupRequest& request, bool is_refreshed,
+                                 Callback<LookupReply>&& callback) {
+  --waiting_counts_[static_cast<size_t>(request.mode)];
+  if (request.mode == LookupRequest::Mode::kLatest && !is_refreshed && !link_.IsPublicationCurrent())
+    return callback(
+        Error(ErrorCode::kTryAgain, "the newest snapshot is unknown: {}", link_.GetLastFailure()));
+  AnswerRequest(request, std::move(callback));
+}
+
+void LookupService::AnswerRequest(const LookupRequest& request, Callback<LookupReply>&& callback) {
+  if (!IsSnapshotKnown(request)) {
+    return callback(
+        Error(ErrorCode::kTryAgain, "snapshot {} is not known to be published", request.snapshot));
+  }
+  const auto& snapshots = engine_.GetPublication().snapshots();
+  if (request.mode != LookupRequest::Mode::kExactSnapshot) {
+    return fetcher_.FetchLists(request, *snapshots.rbegin(), std::move(callback));
+  }
+  const auto snapshot = std::ranges::find(snapshots, request.snapshot, &pb::ReadableSnapshot::snapshot);
+  if (snapshot == snapshots.end()) {
+    return callback(Error(ErrorCode::kGone,
+                          "snapshot {} is no longer retained; the oldest readable one is {}",
+                          request.snapshot, snapshots[0].snapshot()));
+  }
+  fetcher_.FetchLists(request, *snapshot, std::move(callback));
+}
+
+}  // namespace snapknn::node

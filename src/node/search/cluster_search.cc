@@ -1,0 +1,219 @@
+#include "node/search/cluster_search.h"
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+#include "node/search/search_executor.h"
+#include "node/search/search_query.h"
+
+namespace snapknn::node {
+namespace {
+
+using Subject = pb::SearchSubjectsReply::Subject;
+
+pb::SearchView CreateView(const ClusterSearchContext& context) {
+  pb::SearchView view;
+  view.set_epoch(context.topology->GetEpoch());
+  *view.mutable_round() = context.snapshot.round();
+  return view;
+}
+
+// A busy node may need many seconds for a call, but answers pings meanwhile. A paused or cut-off one does
+// not.
+template <typename Reply>
+Task<Reply> CallNode(const ClusterSearchContext& context, rpc::NodeId node, rpc::Method method,
+                     const google::protobuf::MessageLite& request) {
+  const Duration failure_timeout = context.config.failure_timeout;
+  const net::Destination destination = context.topology->GetDestination(node);
+  std::stop_source stop;
+  SpawnTask(context.runtime, [=, &runtime = context.runtime, &rpc = context.rpc]() mutable -> Task<> {
+    const rpc::CallOptions options{failure_timeout / 3, stop.get_token()};
+    while (true) {
+      co_await SleepFor(runtime, failure_timeout / 6, options.stop);
+      if (stop.stop_requested()) co_return;
+      const auto reply =
+          co_await CatchError(rpc.Call<pb::Empty>(destination, rpc::Method::kPing, pb::Empty(), options));
+      if (!reply.IsOk()) stop.request_stop();
+    }
+  });
+  const Duration timeout = SearchExecutor::kMaxRequestTime + SearchExecutor::kMaxCallTime + failure_timeout;
+  Result<Reply> reply =
+      co_await CatchError(context.rpc.Call<Reply>(destination, method, request, {timeout, stop.get_token()}));
+  const bool has_ping_failed = !stop.request_stop();
+  if (has_ping_failed && !reply.IsOk())
+    throw Error(ErrorCode::kUnreachable, "{} does not answer", context.topology->GetMember(node).name());
+  co_return std::move(reply.GetValue());
+}
+
+// Returns each request's vector, which is empty for an absent user or item, and a user's exclusions.
+Task<std::vector<Subject>> ReadSubjects(const ClusterSearchContext& context,
+                                        std::span<const SearchRequest> requests) {
+  const rpc::Topology& topology = *context.topology;
+  std::vector<Subject> subjects(requests.size());
+  std::map<rpc::NodeId, std::vector<size_t>> indices_by_primary;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (requests[index].subject == SearchRequest::Subject::kVector) {
+      subjects[index].set_vector(requests[index].vector);
+    } else {
+      indices_by_primary[topology.GetPrimary(topology.GetShard(requests[index].subject_id))].push_back(index);
+    }
+  }
+  auto next_entry = indices_by_primary.begin();
+  co_await RunConcurrently(context.runtime, indices_by_primary.size(), [&](size_t) -> Task<> {
+    const auto& [primary, indices] = *next_entry++;
+    pb::SearchSubjectsRequest request;
+    *request.mutable_view() = CreateView(context);
+    for (const size_t index : indices) {
+      pb::SearchSubjectsRequest::Subject& subject = *request.add_subjects();
+      subject.set_id(requests[index].subject_id);
+      subject.set_is_item(requests[index].subject == SearchRequest::Subject::kItem);
+    }
+    auto reply = co_await CallNode<pb::SearchSubjectsReply>(context, primary,
+                                                            rpc::Method::kReadSearchSubjects, request);
+    SNAPKNN_CHECK(reply.subjects_size() == std::ssize(indices));
+    for (int row = 0; row < reply.subjects_size(); ++row)
+      subjects[indices[row]] = std::move(*reply.mutable_subjects(row));
+  });
+  co_return subjects;
+}
+
+SearchQuery::Message CreateMessage(const ClusterConfig& config, const SearchRequest& request,
+                                   const Subject& subject) {
+  SearchQuery::Message query;
+  query.set_vector(subject.vector());
+  query.set_limit(request.GetCount(config.k));
+  query.set_excluded_ids(request.excluded_ids + subject.excluded_ids());
+  if (request.subject == SearchRequest::Subject::kItem)
+    AppendValue(*query.mutable_excluded_ids(), request.subject_id);
+  if (request.after) {
+    // The conversion is its own inverse.
+    const double distance = ConvertDistanceToScore(config.space.metric, request.after->score);
+    AppendValue(*query.mutable_after(), Neighbor{distance, request.after->item_id});
+  }
+  return query;
+}
+
+Task<std::vector<SearchQuery>> CreateQueries(const ClusterSearchContext& context,
+                                             std::vector<SearchQuery::Message> messages) {
+  const uint64_t plan_id = context.topology->GetPlans().front()->id();
+  const auto region_map = context.region_maps.find(plan_id);
+  if (region_map == context.region_maps.end())
+    throw Error(ErrorCode::kTryAgain, "this node has not loaded the regions of plan {} yet", plan_id);
+  std::vector<uint32_t> home_regions;
+  // A hung disk can block the threads of every pool, so the event loop does this in small parts.
+  constexpr size_t kPartSize = 16;
+  while (home_regions.size() < messages.size()) {
+    const std::span rest = std::span(messages).subspan(home_regions.size());
+    std::vector<float> vectors;
+    for (const SearchQuery::Message& message : rest.first(std::min(rest.size(), kPartSize)))
+      AppendArray(vectors, message.vector());
+    ParallelRunner serial_runner;
+    std::ranges::copy(region_map->second.FindHomeRegions(vectors, serial_runner),
+                      std::back_inserter(home_regions));
+    co_await boost::asio::post(context.runtime.GetExecutor(), boost::asio::use_awaitable);
+  }
+  // The queries of one region share their sample node, so the other members read their index only once.
+  const uint64_t member_rank = context.runtime.GetRandom();
+  std::vector<SearchQuery> queries;
+  for (size_t index = 0; index < messages.size(); ++index) {
+    const std::vector<rpc::NodeId>& group = context.topology->GetGroup(plan_id, home_regions[index]);
+    queries.emplace_back(std::move(messages[index]), group[member_rank % group.size()], group.size());
+  }
+  co_return queries;
+}
+
+Task<> SearchNode(const ClusterSearchContext& context, SearchQuery::Pass pass, rpc::NodeId node,
+                  std::span<SearchQuery> queries) {
+  pb::SearchItemsRequest request;
+  *request.mutable_view() = CreateView(context);
+  std::vector<SearchQuery*> sent_queries;
+  for (SearchQuery& query : queries) {
+    std::optional<SearchQuery::Message> message = query.CreateMessage(pass, node);
+    if (!message) continue;
+    *request.add_queries() = *std::move(message);
+    sent_queries.push_back(&query);
+  }
+  if (sent_queries.empty()) co_return;
+  const auto reply =
+      co_await CallNode<pb::SearchItemsReply>(context, node, rpc::Method::kSearchItems, request);
+  SNAPKNN_CHECK(reply.neighbors_size() == request.queries_size());
+  for (int index = 0; index < reply.neighbors_size(); ++index)
+    sent_queries[index]->AddAnswer(pass, CopyArray<Neighbor>(reply.neighbors(index)));
+}
+
+Task<std::vector<SearchQuery>> RunQueries(const ClusterSearchContext& context,
+                                          std::vector<SearchQuery::Message> messages) {
+  if (messages.empty()) co_return std::vector<SearchQuery>();
+  // Each call in flight holds two copies of its exclusions.
+  constexpr size_t kMaxInFlightExclusionBytes = 2 << 20;
+  size_t exclusion_bytes = 1;
+  for (const SearchQuery::Message& message : messages) exclusion_bytes += message.excluded_ids().size();
+  const size_t concurrency = std::max<size_t>(1, kMaxInFlightExclusionBytes / exclusion_bytes);
+  std::vector<SearchQuery> queries = co_await CreateQueries(context, std::move(messages));
+  const std::vector<rpc::NodeId>& nodes = context.topology->GetLiveNodes();
+  for (const auto pass : SearchQuery::kPasses) {
+    co_await RunConcurrently(
+        context.runtime, nodes.size(),
+        [&](size_t index) { return SearchNode(context, pass, nodes[index], queries); }, concurrency);
+  }
+  co_return queries;
+}
+
+LookupEntry CreateEntry(Metric metric, std::span<const Neighbor> neighbors, bool with_scores) {
+  LookupEntry entry{.is_present = true};
+  for (const Neighbor& neighbor : neighbors) {
+    AppendValue(entry.ids, neighbor.item_id);
+    if (with_scores) AppendValue(entry.scores, ConvertDistanceToScore(metric, neighbor.distance));
+  }
+  return entry;
+}
+
+}  // namespace
+
+size_t CountQueriesWithinBudget(std::span<const size_t> exclusion_bytes, size_t node_count,
+                                size_t budget_bytes) {
+  size_t query_count = 0;
+  for (size_t byte_count = 0; query_count < exclusion_bytes.size() && byte_count <= budget_bytes;)
+    byte_count += node_count * exclusion_bytes[query_count++];
+  return query_count;
+}
+
+Task<> SearchCluster(ClusterSearchContext context, std::span<const SearchRequest> requests,
+                     std::vector<LookupReply>& replies) {
+  // SearchService sizes a batch for one copy of each user's exclusions, but every node receives one.
+  const size_t user_count =
+      std::ranges::count(requests, SearchRequest::Subject::kUser, &SearchRequest::subject);
+  const size_t budget_bytes = user_count * context.config.exclusion_limit * sizeof(uint64_t);
+  const size_t first_index = replies.size();
+  std::vector<Subject> subjects = co_await ReadSubjects(context, requests.subspan(first_index));
+  std::vector<SearchQuery::Message> messages;
+  std::vector<size_t> present_indices;
+  std::vector<size_t> exclusion_bytes;
+  for (size_t index = first_index; index < requests.size(); ++index) {
+    const Subject subject = std::move(subjects[index - first_index]);
+    if (subject.vector().empty()) continue;
+    present_indices.push_back(index);
+    exclusion_bytes.push_back(subject.excluded_ids().size());
+    messages.push_back(CreateMessage(context.config, requests[index], subject));
+  }
+
+  const LookupReply absent_reply{
+      context.snapshot.snapshot(), context.snapshot.cutoff_time_ms(), {LookupEntry()}};
+  for (size_t row = 0; row < messages.size();) {
+    const size_t query_count = CountQueriesWithinBudget(
+        std::span(exclusion_bytes).subspan(row), context.topology->GetLiveNodes().size(), budget_bytes);
+    const std::span part = std::span(messages).subspan(row, query_count);
+    std::vector<SearchQuery::Message> part_messages(std::move_iterator(part.begin()),
+                                                    std::move_iterator(part.end()));
+    const std::vector<SearchQuery> queries = co_await RunQueries(context, std::move(part_messages));
+    for (const SearchQuery& query : queries) {
+      const size_t index = present_indices[row++];
+      replies.resize(index + 1, absent_reply);
+      replies[index].entries[0] =
+          CreateEntry(context.config.space.metric, query.GetNeighbors(), requests[index].with_scores);
+    }
+  }
+  replies.resize(requests.size(), absent_reply);
+}
+
+}  // namespace snapknn::node

@@ -1,0 +1,90 @@
+#include "node/write/write_admission.h"
+
+#include "protocol/row_counts.h"
+
+namespace snapknn::node {
+namespace {
+
+constexpr Duration kAllowanceLifetime = 1s;
+// The small pipelined writes of one connection share a call, up to this many rows of each kind.
+constexpr uint64_t kRowsPerCall = 256;
+
+}  // namespace
+
+WriteAdmission::WriteAdmission(Runtime& runtime, CoordinatorLink& link, Duration failure_timeout)
+    : runtime_(runtime), link_(link), failure_timeout_(failure_timeout) {
+  SpawnTask(runtime_, [this] { return CancelCallsOnDisconnect(); });
+}
+
+void WriteAdmission::SetAllowance(const pb::RowCounts& allowance) {
+  allowance_ = allowance;
+  allowance_end_ = runtime_.GetMonotonicTime() + kAllowanceLifetime;
+}
+
+bool WriteAdmission::TakeAllowance(const pb::RowCounts& rows) {
+  if (runtime_.GetMonotonicTime() >= allowance_end_) allowance_.Clear();
+  if (!AreRowCountsWithin(rows, allowance_)) return false;
+  SubtractRowCounts(allowance_, rows);
+  return true;
+}
+
+void WriteAdmission::AdmitWrite(const pb::RowCounts& rows, uint64_t connection_id,
+                                AdmissionCallback callback) {
+  if (const auto queue = queues_.find(connection_id); queue != queues_.end()) {
+    queue->second.push_back({rows, std::move(callback)});
+  } else if (TakeAllowance(rows)) {
+    callback(std::nullopt);
+  } else if (connection_id == 0) {
+    SpawnTask(runtime_, [this, rows, callback = std::move(callback)]() -> Task<> {
+      callback(co_await RequestAdmission(rows));
+    });
+  } else {
+    queues_[connection_id].push_back({rows, std::move(callback)});
+    SpawnTask(runtime_, [this, connection_id] { return ServeQueue(connection_id); });
+  }
+}
+
+Task<> WriteAdmission::ServeQueue(uint64_t connection_id) {
+  std::deque<WaitingWrite>& queue = queues_.at(connection_id);
+  while (!queue.empty()) {
+    pb::RowCounts rows = queue.front().rows;
+    size_t write_count = 1;
+    for (pb::RowCounts total = rows; write_count < queue.size(); ++write_count) {
+      AddRowCounts(total, queue[write_count].rows);
+      if (!AreRowCountsWithin(total, CreateRowCounts(kRowsPerCall, kRowsPerCall))) break;
+      rows = total;
+    }
+    std::optional<Error> refusal;
+    if (!TakeAllowance(rows)) refusal = co_await RequestAdmission(rows);
+    // The writes behind a refused one would each wait just as long.
+    if (refusal) write_count = queue.size();
+    for (; write_count > 0; --write_count, queue.pop_front()) queue.front().callback(refusal);
+  }
+  queues_.erase(connection_id);
+}
+
+// Without a coordinator the write passes, and its commit then waits for the next one or reports the cause.
+Task<std::optional<Error>> WriteAdmission::RequestAdmission(pb::RowCounts rows) {
+  if (is_stopped_ || !link_.IsConnected()) co_return std::nullopt;
+  const Result<pb::Empty> reply = co_await CatchError(link_.Call<pb::Empty>(
+      rpc::Method::kAdmitWrites, rows, {kMaxAdmissionWait + failure_timeout_, calls_stop_.get_token()}));
+  if (reply.IsOk() || reply.GetError().GetCode() != ErrorCode::kBusy) co_return std::nullopt;
+  co_return reply.GetError();
+}
+
+// One lost heartbeat does not cancel the calls, because that would admit every waiting write.
+Task<> WriteAdmission::CancelCallsOnDisconnect() {
+  Signal& changed = link_.GetChangeSignal();
+  while (true) {
+    co_await changed.WaitUntil([&] { return !link_.IsConnected(); });
+    if (!co_await changed.WaitUntil([&] { return link_.IsConnected(); }, failure_timeout_))
+      std::exchange(calls_stop_, {}).request_stop();
+  }
+}
+
+void WriteAdmission::StopPacing() {
+  is_stopped_ = true;
+  calls_stop_.request_stop();
+}
+
+}  // namespace snapknn::node

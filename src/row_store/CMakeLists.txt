@@ -1,0 +1,1 @@
+add_module(row_store snapknn_base xxhash)

@@ -1,0 +1,1 @@
+add_module(segments snapknn_rpc absl::btree xxhash)

@@ -1,1 +1,0 @@
-add_module(storage snapknn_rpc absl::btree xxhash)

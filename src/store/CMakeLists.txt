@@ -1,1 +1,0 @@
-add_module(store snapknn_base xxhash)

@@ -1,0 +1,1 @@
+add_module(backup snapknn_import)

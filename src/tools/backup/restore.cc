@@ -1,0 +1,218 @@
+#include "tools/backup/restore.h"
+
+#include <algorithm>
+#include <ctime>
+
+#include "base/error.h"
+#include "protocol/time_limits.h"
+#include "tools/backup/feed_state.h"
+#include "tools/client/snapshot_lease.h"
+#include "tools/formats/field_text.h"
+#include "tools/import/progress_bar.h"
+#include "tools/import/snapshot_wait.h"
+
+namespace snapknn::transfer {
+namespace {
+
+std::string FormatSettings(uint32_t dimension, uint32_t k, const std::string& metric, uint64_t window_ms) {
+  return fmt::format("--dimension {} --k {} --metric {}{}", dimension, k, metric,
+                     window_ms > 0 ? fmt::format(" --window {}ms", window_ms) : "");
+}
+
+void CheckSettings(const Manifest& manifest, const pb::ClusterStatus& cluster) {
+  std::string expected = FormatSettings(manifest.dimension, manifest.k, manifest.metric, manifest.window_ms);
+  std::string actual =
+      FormatSettings(cluster.dimension(), cluster.k(), cluster.metric(), cluster.window_ms());
+  if (manifest.format_version > 1 && manifest.exclusion_limit != cluster.exclusion_limit()) {
+    expected += fmt::format(" --exclusion-limit {}", manifest.exclusion_limit);
+    actual += fmt::format(" --exclusion-limit {}", cluster.exclusion_limit());
+  }
+  if (actual == expected) return;
+  throw Error(ErrorCode::kInvalid, "the backup has {}, but the cluster has {}{}", expected, actual,
+              manifest.dimension == cluster.dimension() ? "; --allow-other-settings accepts that" : "");
+}
+
+void CheckClusterIsEmpty(const pb::ClusterStatus& cluster) {
+  const pb::SnapshotRecord& record = cluster.snapshot();
+  const uint64_t pending_count = cluster.last_position() - record.cutoff_position();
+  if (record.user_count() == 0 && record.item_count() == 0 && pending_count == 0) return;
+  throw Error(ErrorCode::kInvalid,
+              "the cluster is not empty: snapshot {} has {} items and {} users, and {} positions follow it",
+              record.snapshot(), record.item_count(), record.user_count(), pending_count);
+}
+
+// A cutoff time never decreases, so a cluster whose clock has passed that of a replay cannot continue it.
+void CheckReplayClock(const Manifest& manifest, const pb::ClusterStatus& cluster, const ImportPlan& plan) {
+  if (manifest.time_source == kUnixTime) return;
+  const bool has_schedule = cluster.snapshot_interval_ms() > 0;
+  constexpr int64_t kMaxClockErrorMs = 60'000;
+  const int64_t now_ms =
+      cluster.cluster_time_ms() > 0 ? cluster.cluster_time_ms() : std::time(nullptr) * 1000;
+  if (has_schedule && manifest.cutoff_time_ms > now_ms + kMaxClockErrorMs &&
+      !DescribeInvalidCutoffTime(manifest.cutoff_time_ms, now_ms)) {
+    throw Error(
+        ErrorCode::kInvalid,
+        "the backup has the future cutoff time {}, so the cluster's schedule would expire new items early. "
+        "Create the cluster with --snapshot-interval 0, or accept that with --allow-other-settings",
+        manifest.cutoff_time_ms);
+  }
+  const int64_t cutoff_time_ms = cluster.snapshot().cutoff_time_ms();
+  const bool is_replay = manifest.time_source == kReplayTime || manifest.cutoff_time_ms < kMinUnixTimeMs;
+  const bool expires_items = plan.expired_row_count > 0;
+  if (has_schedule ? !(is_replay && expires_items)
+                   : cutoff_time_ms <= manifest.cutoff_time_ms || !(is_replay || expires_items))
+    return;
+  throw Error(
+      ErrorCode::kInvalid,
+      "the backup {} of a replay at time {}, but the cluster has {}, by which {} of its items have expired. "
+      "Create the cluster with --snapshot-interval 0 and take no snapshot, or accept that with "
+      "--allow-other-settings",
+      is_replay ? "is" : "may be", manifest.cutoff_time_ms,
+      has_schedule ? "a schedule on Unix time" : fmt::format("the cutoff time {}", cutoff_time_ms),
+      plan.expired_row_count);
+}
+
+// Another client may take a snapshot or start a schedule while the rows are sent.
+void CheckRestoredTime(const Manifest& manifest, const pb::SnapshotRecord& record) {
+  const bool is_replay = manifest.time_source == kReplayTime;
+  const bool may_be_expired_replay =
+      manifest.time_source == kUnknownTime && record.item_count() < manifest.item_count;
+  if (!(is_replay || may_be_expired_replay) || record.cutoff_time_ms() <= manifest.cutoff_time_ms) return;
+  throw Error(
+      ErrorCode::kInvalid,
+      "the backup {} of a replay at time {}, but a snapshot during the restore has advanced the cutoff "
+      "time to {}. Restore into a new cluster, or accept that with --allow-other-settings",
+      is_replay ? "is" : "may be", manifest.cutoff_time_ms, record.cutoff_time_ms());
+}
+
+void CheckOffsetsAreUnused(const client::ClientOptions& connection, const client::SourceOffsets& offsets) {
+  if (offsets.empty()) return;
+  const client::SnapshotLease lease(connection);
+  for (const auto& [name, offset] : lease.GetOffsets()) {
+    if (!offsets.contains(name)) continue;
+    throw Error(ErrorCode::kInvalid, "the cluster is not empty: the source {} has offset {}",
+                formats::QuoteText(name), offset);
+  }
+}
+
+void VerifyChecksums(const std::filesystem::path& directory, const Manifest& manifest) {
+  std::vector names = {kItemVectorsFile, kItemIdsFile, kExpireTimesFile, kUserVectorsFile, kUserIdsFile};
+  if (manifest.format_version > 1)
+    names.insert(names.end(), {kExcludedUserIdsFile, kExcludedItemIdsFile, kOffsetsFile});
+  ProgressBar progress_bar("Verifying", names.size());
+  for (const char* name : names) {
+    const auto entry = manifest.file_checksums.find(name);
+    if (entry == manifest.file_checksums.end()) {
+      throw Error(ErrorCode::kInvalid, "{} is an export without --vectors, not a backup", directory.string());
+    }
+    if (const std::string checksum = ComputeFileChecksum(directory / name); checksum != entry->second) {
+      throw Error(ErrorCode::kInvalid, "{} is damaged: its checksum is {}, but the manifest has {}",
+                  (directory / name).string(), checksum, entry->second);
+    }
+    progress_bar.AddProgress(1);
+  }
+}
+
+ImportInput ListRowFiles(const std::filesystem::path& directory) {
+  return {
+      .items = {{directory / kItemVectorsFile}, {directory / kItemIdsFile}, {directory / kExpireTimesFile}},
+      .users = {{directory / kUserVectorsFile}, {directory / kUserIdsFile}},
+      .table = {.has_signed_ids = true},
+      .is_restore = true};
+}
+
+// Returns the request for a snapshot at `cutoff_time_ms` that has the time source of the backup's snapshot.
+pb::SnapshotRequest CreateSnapshotRequest(const Manifest& manifest, int64_t cutoff_time_ms) {
+  pb::SnapshotRequest request;
+  if (manifest.time_source == kUnknownTime)
+    return request;  // KEEPTIME repeats the time that ADVANCE has set.
+  request.set_cutoff_time_ms(cutoff_time_ms);
+  request.set_is_unix_time(manifest.time_source == kUnixTime);
+  return request;
+}
+
+// Without a schedule, the restored snapshot has the backup's cutoff time, and readers may have seen a later
+// one. A backup with cutoff time 0 is not on Unix time yet, because the items of a replay may follow its
+// users.
+void PublishAtUnixTime(const Manifest& manifest, client::Client& client,
+                       const client::ClientOptions& options) {
+  if (manifest.time_source != kUnixTime || manifest.cutoff_time_ms < kMinUnixTimeMs) return;
+  if (client.GetStatus().snapshot_interval_ms() > 0) return;
+  PrintPublication(RunWithReports(options, [&] { return client.TakeSnapshot({}); }));
+}
+
+}  // namespace
+
+pb::AdminRequest::Advance ComputeAdvance(const Manifest& manifest, int64_t now_ms) {
+  // The numbers of every cluster stay below these multiples of the Unix time, whichever backup it came from.
+  // Only KNN.ADMIN ADVANCE can take them higher.
+  const uint64_t elapsed_ms = std::max<int64_t>(now_ms - manifest.export_time_ms, 1);
+  pb::AdminRequest::Advance advance;
+  advance.set_snapshot(std::max<uint64_t>(now_ms, manifest.last_snapshot + elapsed_ms));
+  advance.set_position(std::max<uint64_t>(now_ms * 1000, manifest.last_position + elapsed_ms * 1000));
+  // A backup of version 1 may have a cutoff time in the wrong unit, which a cluster refuses.
+  advance.set_cutoff_time_ms(
+      DescribeInvalidCutoffTime(manifest.cutoff_time_ms, now_ms) ? now_ms : manifest.cutoff_time_ms);
+  return advance;
+}
+
+void RunRestore(const RestoreOptions& options) {
+  const Manifest manifest = ReadManifest(options.directory);
+  client::Client client(options.send.client);
+  client.CheckEndpoints();
+  const pb::ClusterStatus cluster = client.GetStatus();
+  if (!options.allow_other_settings) CheckSettings(manifest, cluster);
+  if (!exists(options.send.progress_file)) CheckClusterIsEmpty(cluster);
+
+  VerifyChecksums(options.directory, manifest);
+  ImportPlan plan = CheckInput({.send = options.send, .input = ListRowFiles(options.directory)}, cluster);
+  const bool has_feed_state = manifest.format_version > 1;
+  const client::SourceOffsets offsets =
+      has_feed_state ? ReadOffsetsFile(options.directory / kOffsetsFile) : client::SourceOffsets();
+  if (has_feed_state) {
+    plan.exclusion_batches = PlanExclusions(formats::ArrayFile(options.directory / kExcludedUserIdsFile),
+                                            formats::ArrayFile(options.directory / kExcludedItemIdsFile),
+                                            options.send.batch_bytes);
+  }
+  ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan, options.send.may_resend);
+  if (!progress.IsResumed()) {
+    CheckClusterIsEmpty(client.GetStatus());
+    CheckOffsetsAreUnused(options.send.client, offsets);
+  }
+  if (!options.allow_other_settings) CheckReplayClock(manifest, cluster, plan);
+  if (options.is_dry_run) {
+    fmt::print("The backup of snapshot {} is intact. Nothing was sent (--dry-run).\n", manifest.snapshot);
+    return;
+  }
+
+  progress.StartRecording();
+  pb::AdminRequest request;
+  request.mutable_advance();
+  client.RunAdminAction(
+      request);  // This changes nothing, but waits for a majority, which gives the cluster its time.
+  const int64_t now_ms = client.GetStatus().cluster_time_ms();
+  if (now_ms == 0)
+    throw Error(ErrorCode::kTryAgain,
+                "the cluster reports no time: it has no majority, or runs an earlier release");
+  *request.mutable_advance() = ComputeAdvance(manifest, now_ms);
+  client.RunAdminAction(request);
+  SendBatches(plan, options.send, progress);
+  if (has_feed_state) {
+    SendExclusions(formats::ArrayFile(options.directory / kExcludedUserIdsFile),
+                   formats::ArrayFile(options.directory / kExcludedItemIdsFile), plan.exclusion_batches,
+                   options.send, progress);
+    SendOffsets(offsets, options.send);  // A consumer that sees its offset may rely on all rows before it.
+  }
+  // The empty write follows all others, and gives even a backup without rows a snapshot with an advanced
+  // number.
+  const pb::SnapshotRecord record =
+      WaitForPosition(options.send.client, client.SendWrite({}),
+                      CreateSnapshotRequest(manifest, request.advance().cutoff_time_ms()));
+  PrintPublication(record);
+  if (!options.allow_other_settings && cluster.snapshot_interval_ms() == 0)
+    CheckRestoredTime(manifest, record);
+  PublishAtUnixTime(manifest, client, options.send.client);
+  progress.RemoveFile();
+}
+
+}  // namespace snapknn::transfer

@@ -1,0 +1,261 @@
+#include "tools/import/import_plan.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/time/clock.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/mutex.h"
+#include "protocol/time_limits.h"
+#include "tools/import/job_streams.h"
+#include "tools/import/progress_bar.h"
+
+namespace snapknn::transfer {
+namespace {
+
+// Bounds the hash set of one pass of MarkSupersededRows to about 600 MB.
+constexpr uint64_t kRowsPerDeduplicationPass = 50'000'000;
+
+// A float32 typically takes 12 to 20 bytes of text.
+constexpr size_t kTextBytesPerByte = 4;
+constexpr size_t kMaxTextBytes = 16 << 20;
+// Bounds the decoded size of a chunk of short text, such as sparse vectors.
+constexpr size_t kMaxDecodedTextBytes = 8 << 20;
+
+using IdBatch = std::vector<uint64_t>;
+
+uint64_t HashRows(RowKind kind, const RowBatch& rows) {
+  auto hash = static_cast<uint64_t>(kind);
+  for (const std::string_view blob :
+       {ViewBytes(rows.ids), ViewBytes(rows.vectors), ViewBytes(rows.expire_times)}) {
+    hash = XXH3_64bits_withSeed(blob.data(), blob.size(), hash);
+  }
+  return hash;
+}
+
+formats::TableOptions SelectTableOptions(const ImportInput& input, RowKind kind, const InputFiles& files) {
+  formats::TableOptions table = input.table;
+  table.id_column = files.id_column.value_or(table.id_column);
+  table.vector_column = files.vector_column.value_or(table.vector_column);
+  if (files.id_column) table.may_infer_ids = false;
+  for (const NameSet* names : {&input.ignored_columns, &files.ignored_columns})
+    table.ignored_columns.insert(table.ignored_columns.end(), names->begin(), names->end());
+  if (input.ignored_columns.contains(table.expire_column) ||
+      files.ignored_columns.contains(table.expire_column))
+    table.expire_column.clear();
+  if (!input.items.vectors.empty() && !input.users.vectors.empty())
+    table.flag_prefix = fmt::format("--{}-", GetKindName(kind));
+  return table;
+}
+
+// Reads every chunk of a plan's sources, and appends a batch for each to the plan.
+class SourceValidator {
+ public:
+  SourceValidator(ImportPlan& plan, size_t cache_bytes, size_t row_count_hint, int64_t now_ms)
+      : plan_(plan), row_count_hint_(row_count_hint), now_ms_(now_ms), free_cache_bytes_(cache_bytes) {}
+
+  // Returns the IDs of each batch.
+  std::vector<IdBatch> ValidateSources(ParallelRunner& runner) {
+    std::vector<JobStream> streams;
+    for (size_t index = 0; index < plan_.sources.size(); ++index) streams.push_back(CreateStream(index));
+    RunJobStreams(std::move(streams), runner);
+    std::vector<IdBatch> ids;
+    for (auto& [position, result] : results_) {
+      plan_.batches.push_back(std::move(result.batch));
+      ids.push_back(std::move(result.ids));
+    }
+    return ids;
+  }
+
+ private:
+  struct ValidatedChunk {
+    PlannedBatch batch;
+    IdBatch ids;
+  };
+
+  JobStream CreateStream(size_t source_index) {
+    return [this, source_index, chunk_index = size_t{0},
+            reader = std::shared_ptr<formats::TableReader>()]() mutable -> Job {
+      if (!reader) reader = plan_.sources[source_index].open_reader();
+      formats::TableChunk chunk = reader->ReadChunk();
+      if (!chunk) return {};
+      return [this, chunk, batch = PlannedBatch{source_index, chunk_index++}](size_t) {
+        ValidateChunk(chunk, batch);
+      };
+    };
+  }
+
+  void MergeSummaries(RowKind kind, RowBatch& rows) {
+    const MutexLock lock(mutex_);
+    (kind == RowKind::kItem ? plan_.item_time_summaries[rows.path] : plan_.user_time_summary)
+        .MergeFrom(std::exchange(rows.time_summary, {}));
+    if (plan_.unread_columns.size() < kMaxUnreadColumnCount) plan_.unread_columns.merge(rows.unread_columns);
+  }
+
+  void ValidateChunk(const formats::TableChunk& chunk, PlannedBatch batch) {
+    const RowSource& source = plan_.sources[batch.source_index];
+    RowBatch rows = ReadRowBatch(source, chunk, plan_.rules, row_count_hint_);
+    if (!rows.path.empty()) MergeSummaries(source.kind, rows);
+    if (rows.ids.empty()) return;
+    progress_bar_.AddProgress(rows.ids.size());
+    batch.content_hash = HashRows(source.kind, rows);
+    batch.is_superseded.resize(rows.ids.size());
+    IdBatch ids = rows.ids;
+    const auto expired_row_count =
+        std::ranges::count_if(rows.expire_times, [&](int64_t time) { return time >= 0 && time <= now_ms_; });
+    if (!source.is_array) rows.vectors.shrink_to_fit();
+    const size_t byte_count = rows.vectors.capacity() * sizeof(float) +
+                              (rows.ids.capacity() + rows.expire_times.capacity()) * sizeof(uint64_t);
+
+    const MutexLock lock(mutex_);
+    plan_.expired_row_count += expired_row_count;
+    if (!source.is_array && byte_count <= free_cache_bytes_) {
+      free_cache_bytes_ -= byte_count;
+      batch.cached_rows = std::move(rows);
+    }
+    const std::pair position(batch.source_index, batch.chunk_index);
+    results_[position] = {std::move(batch), std::move(ids)};
+  }
+
+  ImportPlan& plan_;
+  const size_t row_count_hint_;
+  const int64_t now_ms_;
+  ProgressBar progress_bar_{"Checking", std::nullopt};
+  Mutex mutex_;
+  size_t free_cache_bytes_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::pair<size_t, size_t>, ValidatedChunk> results_;
+};
+
+bool AreIdsIncreasing(std::span<const IdBatch> batches) {
+  std::optional<uint64_t> previous_id;
+  for (const IdBatch& ids : batches) {
+    for (const uint64_t id : ids) {
+      if (std::exchange(previous_id, id) >= id) return false;
+    }
+  }
+  return true;
+}
+
+void MarkSupersededRows(std::span<PlannedBatch> batches, std::span<const IdBatch> ids) {
+  if (AreIdsIncreasing(ids)) return;
+  uint64_t row_count = 0;
+  for (const IdBatch& batch_ids : ids) row_count += batch_ids.size();
+  const uint32_t pass_count = row_count / kRowsPerDeduplicationPass + 1;
+  for (uint32_t pass = 0; pass < pass_count; ++pass) {
+    absl::flat_hash_set<uint64_t> later_ids(row_count / pass_count);
+    for (size_t index = batches.size(); index-- > 0;) {
+      for (size_t row = ids[index].size(); row-- > 0;) {
+        const uint64_t id = ids[index][row];
+        if (GetShardIndex(id, pass_count) == pass && !later_ids.insert(id).second) {
+          batches[index].is_superseded[row] = true;
+        }
+      }
+    }
+  }
+}
+
+// Returns the blob of `values` without the superseded rows.
+template <typename T>
+std::string SelectRows(const std::vector<T>& values, const PlannedBatch& batch) {
+  if (batch.row_count == batch.is_superseded.size()) return std::string(ViewBytes(values));
+  const size_t row_size = values.size() / batch.is_superseded.size();
+  std::string blob;
+  for (size_t row = 0; row < batch.is_superseded.size(); ++row) {
+    if (!batch.is_superseded[row]) blob += ViewBytes(std::span(values).subspan(row * row_size, row_size));
+  }
+  return blob;
+}
+
+}  // namespace
+
+ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache_bytes,
+                      const pb::ClusterStatus& cluster, ParallelRunner& runner) {
+  const int64_t cutoff_time_ms = cluster.snapshot().cutoff_time_ms();
+  ImportPlan plan{.rules = {.space = {cluster.dimension(), ParseMetric(cluster.metric())},
+                            .has_window = cluster.window_ms() > 0,
+                            .is_on_unix_time = IsOnUnixTime(cluster.snapshot_interval_ms(), cutoff_time_ms),
+                            .is_restore = input.is_restore,
+                            .expire_column = input.table.expire_column,
+                            .ignored_columns = input.ignored_columns},
+                  .batch_bytes = batch_bytes};
+  const formats::ChunkSize chunk_size{
+      .row_count = std::max<size_t>(batch_bytes / ComputeRowBytes(cluster.dimension()), 1),
+      .text_bytes = std::clamp<size_t>(kTextBytesPerByte * batch_bytes, 1, kMaxTextBytes),
+      .text_row_count = std::max(batch_bytes, kMaxDecodedTextBytes) / ComputeRowBytes(cluster.dimension())};
+  const auto list_sources = [&](RowKind kind, const InputFiles& files) {
+    const formats::TableOptions table = SelectTableOptions(input, kind, files);
+    if (input.is_restore) return std::vector{CreateBackupSource(kind, files, table, chunk_size)};
+    return ListRowSources(kind, files, table, chunk_size, input.progress_file, plan.skipped_files);
+  };
+  plan.sources = list_sources(RowKind::kItem, input.items);
+  const size_t item_source_count = plan.sources.size();
+  std::ranges::move(list_sources(RowKind::kUser, input.users), std::back_inserter(plan.sources));
+
+  // Without a schedule, the cluster may be a replay, whose clock is its cutoff time.
+  const int64_t now_ms =
+      cluster.snapshot_interval_ms() > 0 ? absl::ToUnixMillis(absl::Now()) : cutoff_time_ms;
+  const std::vector<IdBatch> ids =
+      SourceValidator(plan, cache_bytes, chunk_size.row_count, now_ms).ValidateSources(runner);
+  for (size_t index = 0; index < plan.sources.size(); ++index) {
+    if (!std::ranges::binary_search(plan.batches, index, {}, &PlannedBatch::source_index))
+      plan.empty_sources.push_back(plan.sources[index].name);
+  }
+  const size_t item_batch_count =
+      std::ranges::lower_bound(plan.batches, item_source_count, {}, &PlannedBatch::source_index) -
+      plan.batches.begin();
+  CheckExpireTimeSummaries(plan.item_time_summaries, plan.user_time_summary, input.table.expire_column,
+                           input.requires_expire_column);
+
+  MarkSupersededRows(std::span(plan.batches).first(item_batch_count), std::span(ids).first(item_batch_count));
+  MarkSupersededRows(std::span(plan.batches).subspan(item_batch_count),
+                     std::span(ids).subspan(item_batch_count));
+
+  for (PlannedBatch& batch : plan.batches) {
+    batch.key = batch.content_hash;
+    for (size_t row = 0; row < batch.is_superseded.size(); ++row) {
+      if (batch.is_superseded[row]) {
+        if (const auto& error = plan.sources[batch.source_index].repeated_id_error) throw Error(*error);
+        batch.key = MixBits(batch.key + row + 1);
+        ++plan.superseded_row_count;
+      } else {
+        ++batch.row_count;
+      }
+    }
+    (plan.sources[batch.source_index].kind == RowKind::kItem ? plan.item_count : plan.user_count) +=
+        batch.row_count;
+  }
+  return plan;
+}
+
+pb::WriteRequest BuildWriteRequest(const ImportPlan& plan, const PlannedBatch& batch,
+                                   const formats::TableChunk& chunk) {
+  const RowSource& source = plan.sources[batch.source_index];
+  RowBatch reread_rows;
+  if (!batch.cached_rows) {
+    if (chunk) reread_rows = ReadRowBatch(source, chunk, plan.rules, batch.is_superseded.size());
+    if (HashRows(source.kind, reread_rows) != batch.content_hash) {
+      throw Error(ErrorCode::kInvalid, "{}: the rows changed during the import", source.name);
+    }
+  }
+  const RowBatch& rows = batch.cached_rows ? *batch.cached_rows : reread_rows;
+  pb::WriteRequest request;
+  if (source.kind == RowKind::kUser) {
+    request.set_user_ids(SelectRows(rows.ids, batch));
+    request.set_user_vectors(SelectRows(rows.vectors, batch));
+    return request;
+  }
+  request.set_item_ids(SelectRows(rows.ids, batch));
+  request.set_item_vectors(SelectRows(rows.vectors, batch));
+  if (!rows.expire_times.empty()) request.set_expire_times(SelectRows(rows.expire_times, batch));
+  return request;
+}
+
+}  // namespace snapknn::transfer

@@ -1,0 +1,68 @@
+// The first pass of an import: validates every row and decides which rows to send, before anything is sent.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/parallel.h"
+#include "protocol/api.pb.h"
+#include "tools/import/row_batch.h"
+#include "tools/import/row_source.h"
+
+namespace snapknn::transfer {
+
+struct ImportInput {
+  InputFiles items;
+  InputFiles users;
+  formats::TableOptions table;
+  bool requires_expire_column = false;  // The user has named the column, so some item must have it.
+  NameSet ignored_columns;
+  bool is_restore = false;
+  std::filesystem::path progress_file;  // It is no input, even if a directory or a glob includes it.
+};
+
+// The rows of one chunk. They form one write request, unless they exceed the batch size or the cluster paces
+// writes.
+struct PlannedBatch {
+  size_t source_index = 0;
+  size_t chunk_index = 0;
+  std::optional<RowBatch> cached_rows;
+  uint64_t content_hash = 0;
+  std::vector<bool> is_superseded;  // Each entry says whether a later row has that row's ID.
+  uint64_t row_count = 0;           // It counts the rows that are not superseded, and may be 0.
+  uint64_t key = 0;                 // It identifies the contents of those rows.
+};
+
+// Every ID occurs in one batch, so the batches give the same result in any order.
+struct ImportPlan {
+  RowRules rules;
+  size_t batch_bytes = 0;
+  // Items precede users, so that each user is searched once, against all items.
+  std::vector<RowSource> sources;
+  std::vector<PlannedBatch> batches;            // They are ordered by source and chunk.
+  std::vector<PlannedBatch> exclusion_batches;  // Only a restore has them.
+  uint64_t item_count = 0;
+  uint64_t user_count = 0;
+  uint64_t superseded_row_count = 0;
+  uint64_t expired_row_count = 0;       // The next snapshot removes these items.
+  SummariesByPath item_time_summaries;  // It has an entry for each file with items.
+  ExpireTimeSummary user_time_summary;
+  NameSet unread_columns;
+  std::vector<std::string> empty_sources;
+  PathList skipped_files;  // They describe a data set, and have no rows.
+};
+
+// Of several rows with one ID, the last one is kept, in the order of the files and then of the rows. Needs 8
+// bytes of memory per row, and keeps up to `cache_bytes` of the rows that were not read from arrays. Throws
+// Error(kInvalid) for the first invalid row.
+ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache_bytes,
+                      const pb::ClusterStatus& cluster, ParallelRunner& runner);
+
+// Returns the request with all rows of the batch. Unless they are cached, `chunk` must be the batch's chunk
+// from a new reader of its source. Throws Error(kInvalid) if the rows have changed since PlanImport.
+pb::WriteRequest BuildWriteRequest(const ImportPlan& plan, const PlannedBatch& batch,
+                                   const formats::TableChunk& chunk);
+
+}  // namespace snapknn::transfer

@@ -1,0 +1,97 @@
+#include "tools/import/row_batch.h"
+
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "protocol/time_limits.h"
+#include "tools/formats/column_errors.h"
+#include "tools/formats/field_text.h"
+#include "tools/import/time_columns.h"
+
+namespace snapknn::transfer {
+namespace {
+
+class RowChecker {
+ public:
+  RowChecker(const RowSource& source, const RowRules& rules) : source_(source), rules_(rules) {}
+
+  void CheckVector(std::span<const float> vector) const {
+    if (vector.size() != rules_.space.dimension) {
+      throw Error(ErrorCode::kInvalid, "the vector has dimension {}, but the cluster has dimension {}{}",
+                  vector.size(), rules_.space.dimension,
+                  vector.size() == 1 && !source_.is_array
+                      ? fmt::format("; if there is one column per component, {}", formats::kComponentRemedy)
+                      : "");
+    }
+    if (rules_.space.metric == Metric::kCosine &&
+        std::ranges::all_of(vector, [](float value) { return value == 0; })) {
+      throw Error(ErrorCode::kInvalid, "a zero vector has no cosine score");
+    }
+  }
+
+  // Returns the time to send for the row.
+  int64_t ResolveExpireTime(const formats::TableRow& row) const {
+    if (!row.expire_time_ms) {
+      if (source_.kind == RowKind::kUser || !rules_.has_window) return kNeverExpires;
+      throw Error(ErrorCode::kInvalid,
+                  "the cluster has a --window, so items without expire times would all expire together; {}",
+                  source_.is_array
+                      ? "pass --expire-times"
+                      : fmt::format("add {} (-1: never)", formats::QuoteText(rules_.expire_column)));
+    }
+    const int64_t time_ms = *row.expire_time_ms;
+    if (rules_.is_restore && time_ms > kMaxExpireTimeMs) return kNeverExpires;
+    // A cluster on Unix time refuses a replay's times below kMinUnixTimeMs, which expires the item as well.
+    if (rules_.is_restore && rules_.is_on_unix_time && time_ms >= 0) return std::max(time_ms, kMinUnixTimeMs);
+    if (const auto problem = DescribeInvalidExpireTime(time_ms, rules_.is_on_unix_time))
+      throw Error(ErrorCode::kInvalid, "{}", *problem);
+    if (!source_.has_exported_times && IsCalendarNumber(time_ms)) {
+      throw Error(ErrorCode::kInvalid,
+                  "the time is {}, which is probably YYYYMMDDHHMMSS; it must be in Unix milliseconds, or -1 "
+                  "for never",
+                  time_ms);
+    }
+    return time_ms;
+  }
+
+ private:
+  const RowSource& source_;
+  const RowRules& rules_;
+};
+
+}  // namespace
+
+RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk, const RowRules& rules,
+                      size_t row_count_hint) {
+  const RowChecker checker(source, rules);
+  RowBatch batch;
+  UnreadTimeChecker time_checker(source, rules.expire_column, rules.ignored_columns, batch.time_summary);
+  batch.vectors.reserve(row_count_hint * rules.space.dimension);
+  const auto add_unread_column = [&](std::string_view column) {
+    if (batch.unread_columns.size() < kMaxUnreadColumnCount && !batch.unread_columns.contains(column) &&
+        FindEnclosingName(rules.ignored_columns, column) == nullptr &&
+        FindEnclosingName(source.ignored_columns, column) == nullptr) {
+      batch.unread_columns.emplace(column);
+    }
+  };
+  chunk([&](const formats::TableRow& row) {
+    if (!row.is_sample) checker.CheckVector(row.vector);
+    time_checker.CheckRow(row);
+    if (batch.path.empty()) batch.path = row.path;
+    for (const std::string_view column : row.unread_columns) add_unread_column(column);
+    if (row.is_sample) return;
+    const int64_t expire_time_ms = checker.ResolveExpireTime(row);
+    batch.ids.push_back(row.id);
+    batch.vectors.insert(batch.vectors.end(), row.vector.begin(), row.vector.end());
+    if (source.is_array ? row.has_expire_column : source.kind == RowKind::kItem)
+      batch.expire_times.push_back(expire_time_ms);
+  });
+  for (const auto& [column, text] : time_checker.SummarizePartitionValues()) {
+    if (!absl::EqualsIgnoreCase(column, rules.expire_column)) add_unread_column(column);
+  }
+  return batch;
+}
+
+}  // namespace snapknn::transfer

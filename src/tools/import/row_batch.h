@@ -1,0 +1,44 @@
+// Checks the rows of every input format against what the cluster requires.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/space.h"
+#include "tools/formats/table.h"
+#include "tools/import/row_source.h"
+#include "tools/import/unread_times.h"
+
+namespace snapknn::transfer {
+
+// Returns the size of an item with an expire time in a write request.
+constexpr size_t ComputeRowBytes(size_t dimension) {
+  return dimension * sizeof(float) + 2 * sizeof(uint64_t);
+}
+
+struct RowRules {
+  Space space;
+  bool has_window = false;
+  bool is_on_unix_time = false;
+  bool is_restore = false;    // Expire times outside the range of the cluster are converted, not refused.
+  std::string expire_column;  // Error messages name it.
+  NameSet ignored_columns;    // The user has confirmed that these hold no expire times.
+};
+
+struct RowBatch {
+  std::vector<uint64_t> ids;
+  std::vector<float> vectors;
+  std::vector<int64_t> expire_times;  // It is empty, or has one time per row.
+  std::string path;                   // It names the file of the rows.
+  ExpireTimeSummary time_summary;
+  NameSet unread_columns;  // It omits the ignored columns.
+};
+
+// Throws Error(kInvalid), naming the file and the first invalid row. `row_count_hint` only saves
+// reallocations.
+RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk, const RowRules& rules,
+                      size_t row_count_hint);
+
+}  // namespace snapknn::transfer

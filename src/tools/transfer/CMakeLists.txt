@@ -1,1 +1,0 @@
-add_module(transfer snapknn_client snapknn_formats absl::time xxhash)

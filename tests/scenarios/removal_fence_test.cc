@@ -1,0 +1,67 @@
+// Checks that a removal takes no effect once a later inventory may have listed the copy.
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "segments/segment_store.h"
+#include "simulation/disk.h"
+#include "simulation/network.h"
+
+namespace snapknn::node {
+namespace {
+
+pb::Fence CreateFence(uint64_t term, uint64_t request_number) {
+  pb::Fence fence;
+  fence.set_term(term);
+  fence.set_request_number(request_number);
+  return fence;
+}
+
+// Returns whether the copy exists after an inventory with the fence (5, 10), and then a removal with `fence`.
+bool SurvivesRemoval(const pb::Fence& fence) {
+  simulation::Scheduler scheduler(0);
+  simulation::MachineConditions conditions;
+  const auto process = std::make_shared<simulation::Process>(
+      scheduler, "holder", conditions, [](const Error& error) { ADD_FAILURE() << error.what(); });
+  simulation::Network network(scheduler);
+  simulation::SimulatedTransport transport(network, 0, *process);
+  simulation::Disk disk(scheduler, 0);
+  rpc::Rpc rpc(*process, transport, {"address", "holder", 1}, 3s);
+  segments::SegmentStore store(*process, disk, rpc);
+
+  const segments::SegmentId id{1, 2};
+  bool is_finished = false;
+  SpawnTask(*process, [&]() -> Task<> {
+    const SharedBytes bytes = ShareBytes(segments::EncodeSegment(id, std::vector<segments::Section>(1)));
+    co_await store.WriteSegment(bytes, segments::Priority::kForeground);
+    pb::InventoryRequest inventory;
+    // A late inventory of the previous term must not lower the fence.
+    for (const uint64_t term : std::views::iota(4, 6) | std::views::reverse) {
+      *inventory.mutable_fence() = CreateFence(term, 10);
+      co_await rpc.Call<pb::Inventory>(rpc.GetSelf(), rpc::Method::kListSegments, inventory, {1s});
+    }
+    pb::RemoveSegmentsRequest removal;
+    *removal.add_ids() = id.ToMessage();
+    *removal.mutable_fence() = fence;
+    co_await CatchError(rpc.Call<pb::Empty>(rpc.GetSelf(), rpc::Method::kRemoveSegments, removal, {1s}));
+    is_finished = true;
+  });
+  process->ResumeProcess();
+  while (!is_finished && scheduler.RunNextEvent()) continue;
+  process->HaltProcess();
+  return disk.GetImage().contains(id.GetFileName());
+}
+
+TEST(RemovalFenceTest, RefusesARemovalOfAnEarlierTerm) { EXPECT_TRUE(SurvivesRemoval(CreateFence(4, 11))); }
+
+TEST(RemovalFenceTest, RefusesARemovalThatAnInventoryHasOvertaken) {
+  EXPECT_TRUE(SurvivesRemoval(CreateFence(5, 9)));
+}
+
+TEST(RemovalFenceTest, AcceptsALaterRemoval) {
+  EXPECT_FALSE(SurvivesRemoval(CreateFence(5, 11)));
+  EXPECT_FALSE(SurvivesRemoval(CreateFence(6, 1)));
+}
+
+}  // namespace
+}  // namespace snapknn::node
