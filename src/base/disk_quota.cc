@@ -70,7 +70,8 @@ bool DiskQuota::ReleaseReserve(uint64_t byte_count) {
 }
 
 uint64_t DiskQuota::GetTargetReserveBytes() const {
-  return (static_cast<uint64_t>(kDiskReserveShare * file_bytes_) / kReserveStepBytes + 1) * kReserveStepBytes;
+  return (static_cast<uint64_t>(kDiskReserveFraction * file_bytes_) / kReserveStepBytes + 1) *
+         kReserveStepBytes;
 }
 
 void DiskQuota::ResizeReserve(uint64_t byte_count) {

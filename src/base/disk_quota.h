@@ -10,9 +10,9 @@
 
 namespace snapknn {
 
-constexpr double kDiskReserveShare = 0.125;
+constexpr double kDiskReserveFraction = 0.125;
 
-// The quota also holds a reserve: an unlinked file of kDiskReserveShare of the data's size. If another
+// The quota also holds a reserve: an unlinked file of kDiskReserveFraction of the data's size. If another
 // program fills the file system, the reserve's space lets the cluster store removals, and the checkpoints
 // that free more. If that program also takes the released space, the spare files remain. All methods are
 // thread-safe.

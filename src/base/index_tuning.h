@@ -6,8 +6,8 @@
 namespace snapknn {
 
 struct IndexTuning {
-  // A cluster may get its own principal components once it has this many rows per component. A smaller
-  // cluster gains less from the pruning than it loses by coarser codes (journal/design/cluster-rotation.md).
+  // A cell may get its own principal components once it has this many rows per component. A smaller
+  // cell gains less from the pruning than it loses by coarser codes (journal/design/cell-rotation.md).
   size_t min_rows_per_component = 4096;
   // The index is fitted again once the insertions since its last fit reach this multiple of its rows.
   double max_turnover = 8;

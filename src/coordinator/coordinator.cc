@@ -119,16 +119,16 @@ Task<> Coordinator::RunTerm() {
 Task<> Coordinator::MonitorNodes() {
   Duration quorum_time = term_.GetTime();
   while (!session_.IsClosed()) {
-    co_await health_.SleepAndJudgePause(membership_.GetHeartbeatInterval() / 2, session_.GetStopToken());
+    co_await health_.SleepAndDetectPause(membership_.GetHeartbeatInterval() / 2, session_.GetStopToken());
     if (term_.IsStopped()) continue;
     if (state_.topology) capacity_.RecordUsage(term_.GetTime(), membership_.ListLiveUsage());
     membership_.UpdateClusterTime();
     status_.RecordProgress(sequencer_.GetBacklog().byte_count);
     term_.GetChangeSignal().NotifyAll();
-    health_.JudgeDisks();
+    health_.DetectDiskFaults();
     const SegmentRepair::Availability& availability = repair_.GetAvailability();
-    health_.JudgeLimits(capacity_, sequencer_.GetBacklog(),
-                        availability.unavailable_count > 0 && availability.has_all_inventories);
+    health_.DetectLowLimits(capacity_, sequencer_.GetBacklog(),
+                            availability.unavailable_count > 0 && availability.has_all_inventories);
     if (!membership_.HasEnoughNodes() || recovery_.IsBlockedBySegments()) membership_.EndQuarantines();
     if (membership_.HasFailedNode()) steps_.EndEpoch();
     if (!state_.topology || membership_.HasQuorum()) quorum_time = term_.GetTime();
@@ -281,10 +281,10 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   // After a restart of all nodes, perhaps only the last coordinator has the newest revision, so it gets time
   // to send a heartbeat.
   if (!is_confirmed_)
-    is_confirmed_ =
-        membership_.HasQuorum() && (membership_.HasHeardLiveNode() || membership_.HasAllHeartbeatsSince({}));
+    is_confirmed_ = membership_.HasQuorum() &&
+                    (membership_.HasLiveNodeHeartbeat() || membership_.HasAllHeartbeatsSince({}));
   if (is_confirmed_ && (is_new_process || !was_confirmed))
-    health_.JudgeLimits(capacity_, sequencer_.GetBacklog(), /*has_unavailable_segments=*/false);
+    health_.DetectLowLimits(capacity_, sequencer_.GetBacklog(), /*has_unavailable_segments=*/false);
   RequireAuthority();
 
   session_.RecordServedCall();

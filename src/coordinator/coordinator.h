@@ -5,10 +5,10 @@
 #include "coordinator/health/down_node_prober.h"
 #include "coordinator/health/reachability_monitor.h"
 #include "coordinator/membership/term_announcer.h"
-#include "coordinator/rounds/recovery.h"
+#include "coordinator/rounds/epoch_starter.h"
 #include "coordinator/rounds/round_driver.h"
-#include "coordinator/segments/erasure.h"
-#include "coordinator/segments/retention.h"
+#include "coordinator/segments/erasure_scheduler.h"
+#include "coordinator/segments/retention_policy.h"
 #include "coordinator/state/upgrade_gate.h"
 #include "coordinator/status.h"
 
@@ -89,11 +89,11 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   SnapshotSchedule schedule_{term_, state_, membership_};
   Sequencer sequencer_{term_, state_, capacity_, schedule_, segment_client_};
   SegmentRepair repair_{term_, state_, phases_, membership_, rpc_};
-  Retention retention_{term_, state_, capacity_};
+  RetentionPolicy retention_{term_, state_, capacity_};
   BackgroundWork background_{term_, state_};
   Checkpointer checkpointer_{term_, state_, capacity_, rpc_, steps_, background_};
   DeltaPacker packer_{term_, state_, capacity_, rpc_, background_};
-  Erasure erasure_{term_, state_, membership_, checkpointer_};
+  ErasureScheduler erasure_{term_, state_, membership_, checkpointer_};
   SpaceReclaimer reclaimer_{term_,         state_,     sequencer_.GetBacklog(), capacity_, retention_,
                             checkpointer_, background_};
   Replanner replanner_{term_, state_, membership_, capacity_, steps_, segment_client_};
@@ -101,8 +101,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   ReachabilityMonitor reachability_{term_, membership_, rpc_};
   DomainPolicy domains_{term_.GetConfig(), state_, sequencer_.GetBacklog(), capacity_,
                         membership_.GetRecords()};
-  Recovery recovery_{term_,   state_,     phases_, rpc_,     membership_, steps_,
-                     repair_, replanner_, health_, domains_, capacity_};
+  EpochStarter recovery_{term_,   state_,     phases_, rpc_,     membership_, steps_,
+                         repair_, replanner_, health_, domains_, capacity_};
   RoundRunner rounds_{term_,      state_,    phases_,    membership_,    steps_,
                       sequencer_, schedule_, replanner_, segment_client_};
   RoundDriver driver_{term_,

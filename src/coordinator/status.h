@@ -1,7 +1,7 @@
 // Describes the cluster for operators.
 #pragma once
 
-#include "coordinator/rounds/recovery.h"
+#include "coordinator/rounds/epoch_starter.h"
 #include "coordinator/state/progress.h"
 
 namespace snapknn::coordinator {
@@ -10,7 +10,7 @@ class StatusReporter {
  public:
   StatusReporter(const Term& term, const ClusterState& state, const PhaseTracker& phases,
                  const Membership& membership, const StepCaller& steps, const SegmentRepair& repair,
-                 const Recovery& recovery)
+                 const EpochStarter& recovery)
       : term_(term),
         state_(state),
         phases_(phases),
@@ -39,7 +39,7 @@ class StatusReporter {
   const Membership& membership_;
   const StepCaller& steps_;
   const SegmentRepair& repair_;
-  const Recovery& recovery_;
+  const EpochStarter& recovery_;
 
   ProgressMeter load_progress_{"load"};
   ProgressMeter join_progress_{"join"};

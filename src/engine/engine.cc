@@ -143,7 +143,7 @@ Task<std::vector<WriteBatchParts>> Engine::ReadWriteBatches(const pb::StepReques
   const auto read_batch = [&](size_t index) -> Task<> {
     const pb::SegmentLocation& location = request.inputs(static_cast<int>(index)).location();
     WriteBatchParts& parts = batches[index];
-    if (!dependencies_.segments.TravelsInParts(location.segment())) {
+    if (!dependencies_.segments.NeedsMultipartTransfer(location.segment())) {
       parts.emplace_back(ShareBytes(co_await dependencies_.segments.ReadSegment(location, 0, stop)));
       co_return;
     }

@@ -18,7 +18,7 @@ class Engine {
     net::Transport& transport;
     rpc::Rpc& rpc;
     segments::SegmentClient& segments;
-    ShardLoads::ManifestFetcher fetch_manifest;
+    ShardLoadScheduler::ManifestFetcher fetch_manifest;
     row_store::RowCache& row_cache;
   };
 
@@ -131,7 +131,7 @@ class Engine {
   rpc::NodeId self_ = rpc::kNoNode;
   pb::Publication publication_;
 
-  ShardLoads loads_;
+  ShardLoadScheduler loads_;
   uint64_t sent_partition_bytes_ = 0;
 
   // Only the holder changes shards_, member_ and round_, or uses what they contain. It replaces them on the

@@ -1,6 +1,6 @@
 #include "index/ball_counter.h"
 
-#include "index/cluster_scanner.h"
+#include "index/cell_scanner.h"
 #include "index/stored_rows.h"
 
 namespace snapknn::index {
@@ -51,12 +51,12 @@ std::vector<uint32_t> CountContainingBalls(const RowTable& table, const CodeInde
   ParallelRunner serial_runner;
   for (const CodeGeneration* generation : codes.ListGenerations()) {
     QueryPoints queries = generation->GetTransform().MapItemQueries(vectors, serial_runner);
-    const ClusterSelection selection = generation->GetClusterSet().SelectQueries(queries, serial_runner);
-    const std::span<const Cluster> clusters = generation->GetClusterSet().GetClusters();
+    const CellSelection selection = generation->GetCellSet().SelectQueries(queries, serial_runner);
+    const std::span<const Cell> cells = generation->GetCellSet().GetCells();
     BallCounter counter(table, codes.GetSpace(), items, max_count, queries, counts);
-    ClusterScanner scanner(*generation, queries, kCurrentView, counter, {});
-    for (const auto& [cluster, subtrees] : PlanScan(clusters, selection, TreeSelection::kAllTrees, 1).tasks)
-      scanner.ScanSubtrees(clusters[cluster], selection.ListQueries(cluster), subtrees);
+    CellScanner scanner(*generation, queries, kCurrentView, counter, {});
+    for (const auto& [cell, subtrees] : PlanScan(cells, selection, TreeSelection::kAllTrees, 1).tasks)
+      scanner.ScanSubtrees(cells[cell], selection.ListQueries(cell), subtrees);
   }
   return counts;
 }

@@ -38,7 +38,7 @@ struct BoundedScan {
 
   BallMatcher matcher;
   std::stop_callback<std::function<void()>> forward_stop;
-  ClusterScanner scanner;
+  CellScanner scanner;
 };
 
 // Returns the hits of each task that did not go to `handle_hits`.
@@ -49,10 +49,9 @@ std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGenerat
   QueryCover cover{codes.GetTransform().MapItemQueries(items.GetVectors(), options.runner)};
   if (options.marks_bursts) cover = CoverQueries(codes, cover.queries, min_queries_per_sphere);
   const QueryPoints& queries = cover.queries;
-  const ClusterSelection selection = codes.GetClusterSet().SelectQueries(queries, options.runner);
-  const std::span<const Cluster> clusters = codes.GetClusterSet().GetClusters();
-  const ScanPlan plan =
-      PlanScan(clusters, selection, TreeSelection::kAllTrees, options.runner.GetThreadCount());
+  const CellSelection selection = codes.GetCellSet().SelectQueries(queries, options.runner);
+  const std::span<const Cell> cells = codes.GetCellSet().GetCells();
+  const ScanPlan plan = PlanScan(cells, selection, TreeSelection::kAllTrees, options.runner.GetThreadCount());
 
   std::vector<JoinResult> results(plan.tasks.size());
   std::atomic<size_t> next_task = 0;
@@ -68,7 +67,7 @@ std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGenerat
     for (size_t index = 0; (index = next_task++) < plan.tasks.size() && !options.stop.stop_requested();) {
       const ScanTask& task = plan.tasks[index];
       const auto match_subtrees = [&](std::span<const Subtree> subtrees) {
-        scan->scanner.ScanSubtrees(clusters[task.cluster], selection.ListQueries(task.cluster), subtrees);
+        scan->scanner.ScanSubtrees(cells[task.cell], selection.ListQueries(task.cell), subtrees);
         results[index].scanned_pair_count += scan->scanner.TakeScannedPairCount();
         if (scan->matcher.GetOverflowSource().stop_requested()) return false;
         JoinResult result = scan->matcher.TakeResult(thread_bytes / sizeof(Hit) / 2, handle_hits);

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "index/ball_index.h"
-#include "index/cluster_scanner.h"
+#include "index/cell_scanner.h"
 #include "index/hit_collector.h"
 #include "index/query_cover.h"
 

@@ -2,7 +2,7 @@
 // batches, and scores them.
 #pragma once
 
-#include "index/cluster_scanner.h"
+#include "index/cell_scanner.h"
 #include "index/hit_collector.h"
 
 namespace snapknn::index {

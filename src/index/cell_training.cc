@@ -1,185 +1,233 @@
 #include "index/cell_training.h"
 
-#include <Eigen/Core>
-#include <algorithm>
-#include <limits>
 #include <numeric>
-#include <utility>
 
 #include "base/scheduling.h"
+#include "index/centroid_training.h"
 #include "index/kmeans.h"
+#include "index/selection.h"
 
 namespace snapknn::index {
 namespace {
 
-// Doubling the centers multiplies the mean squared distance by less than this while they find new clusters.
-constexpr double kSeparateClusterFactor = 0.75;
+// The center of a smaller group lies too near the sampled rows to reveal the group's extent.
+constexpr size_t kMinMeasuredGroupSize = 8;
+// A sphere's radius plus a typical query's radius is about this multiple of the median residual.
+constexpr float kReachPerRadius = 2.5F;
+constexpr size_t kSampleRowsPerCell = 16;
 
-// Returns the center count after the last sharp drop of the covering radius, which occurs when the last
-// separate cluster gets a center, or else all centers. The first quarter is ignored, where any radius drops.
-size_t FindLastRadiusDrop(std::span<const float> squared_radii) {
-  constexpr size_t kWindowSize = 8;
-  constexpr float kDropFactor = 0.8F;
-  for (size_t count = squared_radii.size(); count > kWindowSize + squared_radii.size() / 4; --count) {
-    if (squared_radii[count - 1] < kDropFactor * squared_radii[count - 1 - kWindowSize]) return count;
-  }
-  return squared_radii.size();
+size_t GetMaxCellCount(size_t row_count) {
+  constexpr size_t kMinMeanCellSize = 96;
+  constexpr size_t kMaxCellCount = 2048;  // The time of a fit grows with the square of this count.
+  const auto count = static_cast<size_t>(3 * std::sqrt(row_count));
+  return std::clamp<size_t>(std::min(count, row_count / kMinMeanCellSize), 1, kMaxCellCount);
 }
 
-// Farthest-first traversal (Gonzalez) of the columns of a matrix.
-class FarthestFirstTraversal {
- public:
-  FarthestFirstTraversal(Eigen::MatrixXf columns, size_t max_center_count)
-      : columns_(std::move(columns)),
-        centers_(columns_.rows(), max_center_count),
-        distances_(columns_.cols(), std::numeric_limits<float>::infinity()),
-        labels_(columns_.cols()) {}
-
-  // Adds centers until there are max_center_count, or every point is one.
-  void AddCenters(ParallelRunner& runner) {
-    for (size_t first = 0; SelectCenters(); first = steps_.size()) AssignPoints(first, runner);
-  }
-  size_t GetCenterCount() const { return steps_.size(); }
-  // Returns the sum of the squared distances from the points to the nearest of the first `center_count`
-  // centers.
-  double GetDistanceSum(size_t center_count) const { return steps_[center_count - 1].distance_sum; }
-  std::vector<float> ListSquaredRadii() const {
-    std::vector<float> squared_radii;
-    for (const Step& step : steps_) squared_radii.push_back(step.squared_radius);
-    return squared_radii;
-  }
-  void RemoveLastCenter() {
-    for (const Move move : steps_.back().moves) labels_[move.row] = move.old_label;
-    steps_.pop_back();
-  }
-  std::span<const uint32_t> GetLabels() const { return labels_; }
-
- private:
-  struct Move {
-    uint32_t row;
-    uint32_t old_label;
-  };
-  // The state after one center was added.
-  struct Step {
-    double distance_sum = 0;
-    float squared_radius = 0;
-    std::vector<Move> moves;  // These points moved to the center.
-  };
-
-  // Selects the next centers among the farthest points, as long as no other point can be farther, so that one
-  // pass over all points serves many centers. Returns whether it has selected any.
-  bool SelectCenters() {
-    constexpr size_t kMaxCandidateCount = 128;
-    // A key orders the points by their distance, and equally distant ones by their row.
-    const auto get_key = [&](uint32_t row) { return std::pair(-distances_[row], row); };
-    std::vector<uint32_t> rows(distances_.size());
-    std::iota(rows.begin(), rows.end(), 0);
-    std::vector<uint32_t> farthest_rows(std::min(rows.size(), kMaxCandidateCount));
-    std::ranges::partial_sort_copy(rows, farthest_rows, {}, get_key, get_key);
-    std::vector<std::pair<float, uint32_t>> keys;
-    std::ranges::transform(farthest_rows, std::back_inserter(keys), get_key);
-    const size_t old_count = steps_.size();
-    while (!keys.empty() && steps_.size() < static_cast<size_t>(centers_.cols())) {
-      const auto best = std::ranges::min(keys);
-      if (best.first == 0 || best > get_key(farthest_rows.back())) break;
-      centers_.col(steps_.size()) = columns_.col(best.second);
-      for (auto& [key, row] : keys) key = std::max(key, -MeasureDistance(row, steps_.size()));
-      steps_.emplace_back();
-    }
-    return steps_.size() > old_count;
+// The residuals of some rows of a sample relative to a center.
+struct ResidualSample {
+  void AddRow(const RowPoints& sample, size_t row, const CellOptions& options) {
+    const kernel::ResidualExtent extent = kernel::MeasureResidual(
+        {options.shape, &sample.points[row * center.size()], center.data()}, options.limits);
+    lengths.push_back(extent.length);
+    scales.push_back(extent.min_scale);
+    if (sample.tolerances[row] < kInfinity) finite_tolerances.push_back(sample.tolerances[row]);
   }
 
-  // Moves the points to the centers from `first` on, and completes their steps.
-  void AssignPoints(size_t first, ParallelRunner& runner) {
-    constexpr size_t kTaskRowCount = 512;
-    const size_t count = steps_.size() - first;
-    Eigen::MatrixXf center_distances(steps_.size(), count);
-    runner.RunTasks(count, [&](size_t index) {
-      center_distances.col(index) =
-          (centers_.leftCols(steps_.size()).colwise() - centers_.col(first + index)).colwise().squaredNorm();
-    });
-    std::vector<std::vector<Step>> results((labels_.size() + kTaskRowCount - 1) / kTaskRowCount);
-    runner.RunTasks(results.size(), [&](size_t task) {
-      const auto end = static_cast<uint32_t>(std::min((task + 1) * kTaskRowCount, labels_.size()));
-      for (size_t index = 0; index < count; ++index) {
-        CountIterationAndYield();
-        Step step;
-        for (uint32_t row = task * kTaskRowCount; row < end; ++row) {
-          // By the triangle inequality, a center at twice the row's distance from its own center is no
-          // nearer.
-          if (center_distances(labels_[row], index) < 4 * distances_[row]) {
-            if (const float distance = MeasureDistance(row, first + index); distance < distances_[row]) {
-              distances_[row] = distance;
-              step.moves.push_back({row, std::exchange(labels_[row], first + index)});
-            }
-          }
-          step.squared_radius = std::max(step.squared_radius, distances_[row]);
-          step.distance_sum += distances_[row];
-        }
-        results[task].push_back(std::move(step));
-      }
-    });
-    for (const std::vector<Step>& result : results) {
-      for (size_t index = 0; index < count; ++index) {
-        Step& step = steps_[first + index];
-        std::ranges::copy(result[index].moves, std::back_inserter(step.moves));
-        step.distance_sum += result[index].distance_sum;
-        step.squared_radius = std::max(step.squared_radius, result[index].squared_radius);
-      }
-    }
-    YieldIfDue();
-  }
-
-  float MeasureDistance(size_t row, size_t center) const {
-    return (columns_.col(row) - centers_.col(center)).squaredNorm();
-  }
-
-  const Eigen::MatrixXf columns_;
-  Eigen::MatrixXf centers_;
-  std::vector<float> distances_;
-  std::vector<uint32_t> labels_;
-  std::vector<Step> steps_;
+  std::vector<float> center;
+  std::vector<float> lengths;
+  std::vector<float> scales;
+  std::vector<float> finite_tolerances;
 };
 
-// Returns the rows of each cluster.
-std::vector<std::vector<uint32_t>> FindClusters(uint32_t dimension, std::span<const float> points,
-                                                const CoverOptions& options, ParallelRunner& runner) {
-  FarthestFirstTraversal traversal(Eigen::MatrixXf::Map(points.data(), dimension, points.size() / dimension)
-                                       .topRows(std::min(dimension, options.max_cluster_width)),
-                                   options.cluster_count);
-  traversal.AddCenters(runner);
-  size_t count = traversal.GetCenterCount();
-  const size_t max_count =
-      options.stops_at_radius_drop ? FindLastRadiusDrop(traversal.ListSquaredRadii()) : count;
-  for (; count > max_count ||
-         (options.limits_clusters && count > 1 &&
-          traversal.GetDistanceSum(count) >= kSeparateClusterFactor * traversal.GetDistanceSum(count / 2));
-       --count)
-    traversal.RemoveLastCenter();
-  const std::span<const uint32_t> labels = traversal.GetLabels();
-  std::vector<std::vector<uint32_t>> clusters(count);
-  for (uint32_t row = 0; row < labels.size(); ++row) clusters[labels[row]].push_back(row);
-  return clusters;
+ResidualSample MeasureAllRows(const RowPoints& sample, std::vector<float> center,
+                              const CellOptions& options) {
+  ResidualSample residuals{std::move(center)};
+  for (size_t row = 0; row < sample.tolerances.size(); ++row) residuals.AddRow(sample, row, options);
+  return residuals;
+}
+
+// The widest coordinates decide the scale, so their ranges are centered. Outliers may not move the center
+// far.
+std::vector<float> ChooseBackgroundCenter(const RowPoints& sample, size_t width) {
+  constexpr float kMaxOffset = 0.5F;
+  std::vector<float> center(width);
+  std::vector<float> values(sample.tolerances.size());
+  for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
+    for (size_t row = 0; row < values.size(); ++row) values[row] = sample.points[row * width + axis];
+    const float lower = FindQuantile(values, 0.001);
+    center[axis] = std::clamp(std::midpoint(lower, FindQuantile(values, 0.999)), -kMaxOffset, kMaxOffset);
+  }
+  return center;
+}
+
+float MeasureLength(std::span<const float> point) {
+  return std::sqrt(std::inner_product(point.begin(), point.end(), point.begin(), 0.0F));
+}
+
+// Assigns each row of the sample to the nearest of the row-major `centers`.
+std::vector<ResidualSample> GroupRows(const RowPoints& sample, std::span<const float> centers,
+                                      const CellOptions& options, ParallelRunner& runner) {
+  const size_t width = options.shape.GetWidth();
+  std::vector<ResidualSample> groups;
+  for (auto center = centers.begin(); center != centers.end(); center += width)
+    groups.push_back({{center, center + width}});
+  for (size_t row = 0; const uint32_t group : CentroidSet(width, centers).AssignRows(sample.points, runner))
+    groups[group].AddRow(sample, row++, options);
+  return groups;
+}
+
+// Returns a quantile of one field over the rows of all groups.
+float FindOverallQuantile(std::span<const ResidualSample> groups, std::vector<float> ResidualSample::* field,
+                          double quantile) {
+  std::vector<float> values;
+  for (const ResidualSample& group : groups) std::ranges::copy(group.*field, std::back_inserter(values));
+  return FindQuantile(values, quantile);
+}
+
+float MeasureCenterDistance(const ResidualSample& left, const ResidualSample& right,
+                            const CellOptions& options) {
+  return kernel::MeasureResidual({options.shape, left.center.data(), right.center.data()}, options.limits)
+      .length;
+}
+
+// Farthest-first traversal cuts a large group into fragments, all of which its queries reach. Returns the
+// centers after merging each connected set of groups that is not much wider than a typical group. A wider set
+// has few dimensions, so that its groups' spheres prune well.
+std::vector<float> MergeFragments(std::vector<ResidualSample> groups, const CellOptions& options) {
+  const float reach = kReachPerRadius * FindOverallQuantile(groups, &ResidualSample::lengths, 0.5);
+  std::erase_if(groups, [](const ResidualSample& group) { return group.lengths.empty(); });
+  std::vector<float> centers;
+  for (auto first = groups.begin(), end = first; first != groups.end(); first = end) {
+    // A breadth-first search moves the connected set to the positions from `first` to `end`.
+    ++end;
+    ResidualSample merged{std::vector<float>(first->center.size())};
+    float row_count = 0;
+    for (auto group = first; group != end; ++group) {
+      YieldIfDue();
+      end = std::partition(end, groups.end(), [&](const ResidualSample& other) {
+        return MeasureCenterDistance(*group, other, options) < reach;
+      });
+      row_count += group->lengths.size();
+      const float weight = group->lengths.size() / row_count;
+      std::ranges::transform(merged.center, group->center, merged.center.begin(),
+                             [&](float mean, float value) { return std::lerp(mean, value, weight); });
+    }
+    for (const ResidualSample& group : std::span(first, end))
+      merged.lengths.insert(merged.lengths.end(), group.lengths.size(),
+                            MeasureCenterDistance(group, merged, options));
+    const bool is_compact = FindQuantile(merged.lengths, 0.9) < reach * 2 / 3;
+    for (const ResidualSample& group : is_compact ? std::span(&merged, 1) : std::span(first, end))
+      centers.insert(centers.end(), group.center.begin(), group.center.end());
+  }
+  return centers;
+}
+
+// A query is encoded once for each cell whose sphere it reaches, so a group deserves a cell only if few
+// rows of other groups lie near it.
+std::vector<ResidualSample> SelectSeparateGroups(std::vector<ResidualSample>& groups, size_t sample_size,
+                                                 const CellOptions& options) {
+  constexpr size_t kRowsPerNearbyRow = 20;
+  std::vector<ResidualSample> separate_groups;
+  size_t separate_row_count = 0;
+  for (ResidualSample& group : groups) {
+    if (group.lengths.empty() || group.lengths.size() == sample_size) continue;
+    const float reach = kReachPerRadius * FindQuantile(group.lengths, 0.5);
+    size_t nearby_row_count = 0;
+    for (const ResidualSample& other : groups) {
+      if (&other != &group && MeasureCenterDistance(other, group, options) < reach)
+        nearby_row_count += other.lengths.size();
+    }
+    YieldIfDue();
+    if (kRowsPerNearbyRow * nearby_row_count > sample_size - group.lengths.size()) continue;
+    separate_groups.push_back(group);
+    separate_row_count += group.lengths.size();
+  }
+  // In data that is not clustered, small groups are merely outliers.
+  if (2 * separate_row_count < sample_size)
+    std::erase_if(separate_groups,
+                  [](const ResidualSample& group) { return group.lengths.size() < kMinMeasuredGroupSize; });
+  return separate_groups;
+}
+
+Cell CreateCell(ResidualSample residuals, float max_distance, bool has_sample) {
+  constexpr float kMaxMedianRatio = 2.5F;
+  const float tolerance =
+      residuals.finite_tolerances.empty() ? 0 : FindQuantile(residuals.finite_tolerances, 0.5);
+  // The fewer rows were sampled, the more the largest of all rows exceeds the largest of them.
+  const float headroom = 1 + 2 / std::sqrt(static_cast<float>(residuals.scales.size()));
+  const float scale = std::min(headroom * FindQuantile(residuals.scales, 0.998),
+                               kMaxMedianRatio * FindQuantile(residuals.scales, 0.5));
+  // Finer codes would only resolve the rounding errors of the points and of the tolerances.
+  const float min_scale =
+      0x1p-24F * MeasureLength(residuals.center) + 0x1p-21F * std::sqrt(std::abs(tolerance));
+  return {std::move(residuals.center), max_distance, std::max(scale, min_scale), tolerance, has_sample};
 }
 
 }  // namespace
 
-std::vector<float> TrainCoveringCentroids(uint32_t dimension, std::span<const float> points,
-                                          const CoverOptions& options, ParallelRunner& runner) {
-  std::vector<float> centroids;
-  for (const std::vector<uint32_t>& rows : FindClusters(dimension, points, options, runner)) {
-    std::vector<float> cluster(rows.size() * dimension);
-    for (size_t index = 0; index < rows.size(); ++index)
-      std::ranges::copy(points.subspan(size_t{rows[index]} * dimension, dimension),
-                        &cluster[index * dimension]);
-    const uint32_t cell_count = 1 + rows.size() / options.points_per_cell;
-    const std::vector<float> cluster_centroids = TrainCentroids(
-        dimension, cluster,
-        {.centroid_count = cell_count, .iteration_count = cell_count == 1 ? 1U : 4U, .seed = options.seed},
-        runner);
-    centroids.insert(centroids.end(), cluster_centroids.begin(), cluster_centroids.end());
+size_t GetTrainingSampleSize(size_t row_count) {
+  // The larger minimum lets the coordinate transform fit a rotation.
+  const size_t min_size = row_count > 8192 ? 2048 : 64;
+  return std::min(row_count, std::max(kSampleRowsPerCell * GetMaxCellCount(row_count), min_size));
+}
+
+std::vector<Cell> TrainCells(const RowPoints& sample, size_t row_count, const CellOptions& options,
+                             ParallelRunner& runner) {
+  constexpr uint32_t kMaxCellWidth = 64;
+  const size_t width = options.shape.GetWidth();
+  const size_t sample_size = sample.tolerances.size();
+  const size_t cell_count =
+      std::clamp<size_t>(sample_size / kSampleRowsPerCell, 1, GetMaxCellCount(row_count));
+  const std::vector<float> centers =
+      TrainCoveringCentroids(width, sample.points,
+                             {.cluster_count = static_cast<uint32_t>(cell_count),
+                              .points_per_cell = SIZE_MAX,
+                              .limits_clusters = true,
+                              .max_cluster_width = kMaxCellWidth},
+                             runner);
+  std::vector<ResidualSample> groups = GroupRows(
+      sample, MergeFragments(GroupRows(sample, centers, options, runner), options), options, runner);
+  const float typical_scale = FindOverallQuantile(groups, &ResidualSample::scales, 0.9);
+  // Outliers go to the background cell, so that they widen no bounding sphere.
+  const float max_distance = 1.4F * FindOverallQuantile(groups, &ResidualSample::lengths, 0.995);
+
+  const auto has_sample = [&](size_t sampled_count) {
+    return options.needs_sample_trees && sampled_count * row_count >= kMinSampledCellSize * sample_size;
+  };
+  std::vector<Cell> cells;
+  cells.push_back(CreateCell(MeasureAllRows(sample, ChooseBackgroundCenter(sample, width), options),
+                             kInfinity, has_sample(sample_size)));
+  for (ResidualSample& group : SelectSeparateGroups(groups, sample_size, options)) {
+    const size_t size = group.lengths.size();
+    if (size < kMinMeasuredGroupSize) group.scales.assign(kMinMeasuredGroupSize, typical_scale);
+    cells.push_back(CreateCell(std::move(group), max_distance, has_sample(size)));
   }
-  return centroids;
+  return cells;
+}
+
+Cell CreateDenseCell(const RowPoints& sample, const CellOptions& options) {
+  constexpr float kMaxMedianRatio = 3;
+  ResidualSample residuals =
+      MeasureAllRows(sample, EstimateMedian(options.shape.GetWidth(), sample.points), options);
+  const float max_distance = kMaxMedianRatio * FindQuantile(residuals.lengths, 0.5);
+  Cell cell = CreateCell(std::move(residuals), max_distance, options.needs_sample_trees);
+  cell.max_distance = std::max(max_distance, cell.base_scale * options.limits.max_code);
+  return cell;
+}
+
+std::optional<Cell> CreateRotatedCell(const Cell& cell, RowPoints sample, const CellOptions& options) {
+  const size_t width = cell.center.size();
+  std::optional<CellRotation> rotation = CellRotation::FitPoints(sample.points, cell.center);
+  if (!rotation) return std::nullopt;
+  const std::vector<float> points = sample.points;
+  for (size_t offset = 0; offset < points.size(); offset += width)
+    rotation->RotateResidual(&points[offset], cell.center.data(), &sample.points[offset]);
+  ResidualSample residuals = MeasureAllRows(sample, std::vector<float>(width), options);
+  residuals.center = cell.center;
+  Cell rotated = CreateCell(std::move(residuals), cell.max_distance, cell.has_sample);
+  rotated.is_rotation_tested = true;
+  rotated.rotation = std::move(rotation);
+  return rotated;
 }
 
 }  // namespace snapknn::index

@@ -1,30 +1,36 @@
-// Centroids for data with many separate clusters.
+// Chooses the centers and the scales of an index's cells from samples of its rows.
 #pragma once
 
-#include <cstdint>
-#include <span>
-#include <vector>
-
 #include "base/parallel.h"
+#include "index/cell.h"
 
 namespace snapknn::index {
 
-struct CoverOptions {
-  uint32_t cluster_count;  // The largest number of separate clusters that each get a centroid.
-  size_t points_per_cell;  // A larger cluster is split by k-means.
-  uint64_t seed = 0;
-  // If set, there are only as many clusters as are separate: doubling their number shrinks them by little.
-  bool limits_clusters = false;
-  // If set, the clusters end at the last sharp drop of the covering radius, so that no small one is split.
-  bool stops_at_radius_drop = false;
-  // Clusters are found in this many leading coordinates.
-  uint32_t max_cluster_width = UINT32_MAX;
+// Rows of an index after the coordinate transform.
+struct RowPoints {
+  std::vector<float> points;
+  std::vector<float> tolerances;
 };
 
-// Returns row-major centroids, at least one. Unlike k-means from a random start, which follows the density,
-// it gives small clusters a centroid too; a cluster without one is scattered over many cells. `points` must
-// not be empty, and their squared distances must be finite in float32.
-std::vector<float> TrainCoveringCentroids(uint32_t dimension, std::span<const float> points,
-                                          const CoverOptions& options, ParallelRunner& runner);
+struct CellOptions {
+  kernel::PointShape shape;
+  kernel::CodeLimits limits;
+  bool needs_sample_trees;
+};
+
+// Returns the number of rows that TrainCells needs of an index with `row_count` rows.
+size_t GetTrainingSampleSize(size_t row_count);
+
+// Returns the background cell, which accepts any row, followed by one
+// cell for each separate group of rows. Data without such groups has only the background cell.
+std::vector<Cell> TrainCells(const RowPoints& sample, size_t row_count, const CellOptions& options,
+                             ParallelRunner& runner);
+
+// Returns a cell around the majority of `sample`, such as a burst of nearly identical items.
+Cell CreateDenseCell(const RowPoints& sample, const CellOptions& options);
+
+// Returns an empty replacement for `cell` that has the same center and the principal components of
+// `sample`, or nothing if they would not pay.
+std::optional<Cell> CreateRotatedCell(const Cell& cell, RowPoints sample, const CellOptions& options);
 
 }  // namespace snapknn::index

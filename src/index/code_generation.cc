@@ -11,20 +11,20 @@ namespace snapknn::index {
 namespace {
 
 // Drops the empty trees and recomputes the fields that summarize the others.
-void SummarizeTrees(Cluster& cluster) {
-  std::erase_if(cluster.trees, [](const auto& entry) { return entry.second.GetRoot().row_count == 0; });
-  cluster.radius = 0;
-  cluster.max_tolerance = -kInfinity;
-  cluster.row_count = 0;
-  for (const auto& [key, tree] : cluster.trees) {
-    cluster.radius =
-        std::max(cluster.radius, (tree.GetMaxCodeLength() + tree.GetMaxErrors().back()) * tree.GetScale());
-    cluster.max_tolerance = std::max(cluster.max_tolerance, tree.GetRoot().box.max_tolerance);
-    cluster.row_count += tree.GetRoot().row_count;
+void SummarizeTrees(Cell& cell) {
+  std::erase_if(cell.trees, [](const auto& entry) { return entry.second.GetRoot().row_count == 0; });
+  cell.radius = 0;
+  cell.max_tolerance = -kInfinity;
+  cell.row_count = 0;
+  for (const auto& [key, tree] : cell.trees) {
+    cell.radius =
+        std::max(cell.radius, (tree.GetMaxCodeLength() + tree.GetMaxErrors().back()) * tree.GetScale());
+    cell.max_tolerance = std::max(cell.max_tolerance, tree.GetRoot().box.max_tolerance);
+    cell.row_count += tree.GetRoot().row_count;
   }
 }
 
-ClusterOptions GetClusterOptions(const GenerationOptions& options) {
+CellOptions GetCellOptions(const GenerationOptions& options) {
   return {kernel::PointShape::FitDimension(options.space.dimension), options.kernel->row_limits,
           options.kind == RowKind::kItem};
 }
@@ -43,14 +43,14 @@ std::unique_ptr<CodeGeneration> CodeGeneration::FitSample(
   CoordinateTransform transform(options.space, options.kind, sample->vectors, sample->bound_distances,
                                 row_count);
   const RowPoints points = std::exchange(sample, std::nullopt)->MapRows(transform);
-  return std::make_unique<CodeGeneration>(
-      options, std::move(transform), TrainClusters(points, row_count, GetClusterOptions(options), runner),
-      std::move(locator));
+  return std::make_unique<CodeGeneration>(options, std::move(transform),
+                                          TrainCells(points, row_count, GetCellOptions(options), runner),
+                                          std::move(locator));
 }
 
 size_t CodeGeneration::CountRows() const {
   size_t row_count = 0;
-  for (const Cluster& cluster : cluster_set_.GetClusters()) row_count += cluster.row_count;
+  for (const Cell& cell : cell_set_.GetCells()) row_count += cell.row_count;
   return row_count;
 }
 
@@ -67,7 +67,7 @@ float CodeGeneration::InsertRows(const RowTable& table, std::span<const RowId> r
       std::min(GetMaxBufferedRowCount(options_),
                std::max({kMinBatchRowCount, rows.size() / kMaxBatchCount,
                          std::min(CountRows() / 4, kMinBatchRowCount * runner.GetThreadCount())}));
-  RowInserter inserter(table, transform_, GetKernel(), cluster_set_, *locator_);
+  RowInserter inserter(table, transform_, GetKernel(), cell_set_, *locator_);
   std::vector<RowId> batch;
   std::vector<float> distances;
   for (const size_t run : runs) {
@@ -76,8 +76,8 @@ float CodeGeneration::InsertRows(const RowTable& table, std::span<const RowId> r
     if (batch.size() < batch_size && run != runs.back()) continue;
     distances.push_back(inserter.InsertBatch(batch, runner));
     RebuildStaleNodes(runner);
-    // The budget spreads the work if many clusters become large at once.
-    batch = RotateClusters(table, kRotatedRowsPerInsertedRow * batch.size(), runner);
+    // The budget spreads the work if many cells become large at once.
+    batch = RotateCells(table, kRotatedRowsPerInsertedRow * batch.size(), runner);
     for (std::span<const RowId> remainder = batch; !remainder.empty();) {
       const size_t count = std::min(remainder.size(), GetMaxBufferedRowCount(options_));
       inserter.InsertBatch(remainder.first(count), runner);
@@ -89,35 +89,35 @@ float CodeGeneration::InsertRows(const RowTable& table, std::span<const RowId> r
   return FindQuantile(distances, 0.5);
 }
 
-std::vector<RowId> CodeGeneration::RotateClusters(const RowTable& table, size_t row_budget,
-                                                  ParallelRunner& runner) {
+std::vector<RowId> CodeGeneration::RotateCells(const RowTable& table, size_t row_budget,
+                                               ParallelRunner& runner) {
   const size_t min_row_count =
-      options_.tuning.min_rows_per_component * ClusterRotation::GetComponentCount(transform_.GetPointWidth());
-  std::vector<Cluster*> clusters;
+      options_.tuning.min_rows_per_component * CellRotation::GetComponentCount(transform_.GetPointWidth());
+  std::vector<Cell*> cells;
   size_t row_count = 0;
-  // The background cluster gets the queries of all clusters, which the global components suit best.
-  for (Cluster& cluster : cluster_set_.GetClusters().subspan(1)) {
-    if (cluster.is_rotation_tested || cluster.row_count < min_row_count || row_count >= row_budget) continue;
-    cluster.is_rotation_tested = true;
-    clusters.push_back(&cluster);
-    row_count += cluster.row_count;
+  // The background cell gets the queries of all cells, which the global components suit best.
+  for (Cell& cell : cell_set_.GetCells().subspan(1)) {
+    if (cell.is_rotation_tested || cell.row_count < min_row_count || row_count >= row_budget) continue;
+    cell.is_rotation_tested = true;
+    cells.push_back(&cell);
+    row_count += cell.row_count;
   }
-  std::vector<std::vector<RowId>> cluster_rows(clusters.size());
-  std::vector<std::optional<Cluster>> replacements(clusters.size());
-  runner.RunTasks(clusters.size(), [&](size_t index) {
-    for (const auto& [key, tree] : clusters[index]->trees) tree.ListRows(cluster_rows[index]);
-    std::vector<RowId> sample = cluster_rows[index];
-    const auto end = sample.begin() + std::min(sample.size(), ClusterRotation::kSampleSize);
+  std::vector<std::vector<RowId>> cell_rows(cells.size());
+  std::vector<std::optional<Cell>> replacements(cells.size());
+  runner.RunTasks(cells.size(), [&](size_t index) {
+    for (const auto& [key, tree] : cells[index]->trees) tree.ListRows(cell_rows[index]);
+    std::vector<RowId> sample = cell_rows[index];
+    const auto end = sample.begin() + std::min(sample.size(), CellRotation::kSampleSize);
     std::ranges::partial_sort(sample, end, {}, MixBits);
-    replacements[index] = CreateRotatedCluster(*clusters[index], ReadPoints(table, {sample.begin(), end}),
-                                               GetClusterOptions(options_));
+    replacements[index] =
+        CreateRotatedCell(*cells[index], ReadPoints(table, {sample.begin(), end}), GetCellOptions(options_));
   });
   std::vector<RowId> rows;
-  for (size_t index = 0; index < clusters.size(); ++index) {
+  for (size_t index = 0; index < cells.size(); ++index) {
     if (!replacements[index]) continue;
-    CountProbe("cluster_rotated");
-    rows.insert(rows.end(), cluster_rows[index].begin(), cluster_rows[index].end());
-    *clusters[index] = std::move(*replacements[index]);
+    CountProbe("cell_rotated");
+    rows.insert(rows.end(), cell_rows[index].begin(), cell_rows[index].end());
+    *cells[index] = std::move(*replacements[index]);
   }
   std::ranges::sort(rows);
   return rows;
@@ -137,7 +137,7 @@ void CodeGeneration::ImproveLayout(const RowTable& table, size_t sorted_row_budg
   for (size_t depth = 0; depth <= kMaxDenseNestingDepth; ++depth) {
     SortLeaves(sorted_row_budget, runner);
     if (depth == kMaxDenseNestingDepth) break;
-    const std::vector<RowId> rows = CreateDenseClusters(table, inserted_row_count + kMaxOldDenseRowCount);
+    const std::vector<RowId> rows = CreateDenseCells(table, inserted_row_count + kMaxOldDenseRowCount);
     if (rows.empty()) break;
     InsertRows(table, rows, runner);
   }
@@ -145,17 +145,17 @@ void CodeGeneration::ImproveLayout(const RowTable& table, size_t sorted_row_budg
 }
 
 void CodeGeneration::MarkChangedLeavesUnsorted() {
-  for (Cluster& cluster : cluster_set_.GetClusters()) {
-    for (auto& [key, tree] : cluster.trees) tree.MarkChangedLeavesUnsorted();
+  for (Cell& cell : cell_set_.GetCells()) {
+    for (auto& [key, tree] : cell.trees) tree.MarkChangedLeavesUnsorted();
   }
 }
 
 void CodeGeneration::RebuildStaleNodes(ParallelRunner& runner) {
-  const std::span<Cluster> clusters = cluster_set_.GetClusters();
+  const std::span<Cell> cells = cell_set_.GetCells();
   std::vector<TreeNodes> trees;
-  for (size_t cluster = 0; cluster < clusters.size(); ++cluster) {
-    for (auto& [key, tree] : clusters[cluster].trees) {
-      if (tree.GetRoot().is_stale) trees.push_back({cluster, &tree});
+  for (size_t cell = 0; cell < cells.size(); ++cell) {
+    for (auto& [key, tree] : cells[cell].trees) {
+      if (tree.GetRoot().is_stale) trees.push_back({cell, &tree});
     }
   }
   const size_t max_row_count = GetMaxBufferedRowCount(options_) / runner.GetThreadCount();
@@ -164,20 +164,20 @@ void CodeGeneration::RebuildStaleNodes(ParallelRunner& runner) {
   });
   RebuildNodes(trees, runner);
   for (const TreeNodes& entry : trees) {
-    Cluster& cluster = clusters[entry.cluster];
-    SummarizeTrees(cluster);
+    Cell& cell = cells[entry.cell];
+    SummarizeTrees(cell);
     // A sample that starts late is too small, which only makes the guesses larger.
-    cluster.has_sample |= options_.kind == RowKind::kItem && cluster.row_count >= kMinSampledClusterSize;
+    cell.has_sample |= options_.kind == RowKind::kItem && cell.row_count >= kMinSampledCellSize;
   }
 }
 
 void CodeGeneration::SortLeaves(size_t row_budget, ParallelRunner& runner) {
-  const std::span<Cluster> clusters = cluster_set_.GetClusters();
+  const std::span<Cell> cells = cell_set_.GetCells();
   std::vector<TreeNodes> trees;
-  for (size_t cluster = 0; cluster < clusters.size() && row_budget > 0; ++cluster) {
-    for (auto& [key, tree] : clusters[cluster].trees) {
+  for (size_t cell = 0; cell < cells.size() && row_budget > 0; ++cell) {
+    for (auto& [key, tree] : cells[cell].trees) {
       if (tree.GetRoot().has_unsorted_leaf)
-        trees.push_back({cluster, &tree, tree.TakeUnsortedLeaves(row_budget)});
+        trees.push_back({cell, &tree, tree.TakeUnsortedLeaves(row_budget)});
     }
   }
   RebuildNodes(trees, runner);
@@ -195,45 +195,43 @@ void CodeGeneration::RebuildNodes(std::span<const TreeNodes> trees, ParallelRunn
   for (size_t index = 0; index < tasks.size(); ++index) {
     const TreeNodes& entry = *tasks[index].first;
     for (std::vector<RowId>& rows : samples[index])
-      dense_samples_.push_back({entry.cluster, entry.tree->GetScale(), std::move(rows)});
+      dense_samples_.push_back({entry.cell, entry.tree->GetScale(), std::move(rows)});
   }
 }
 
-std::vector<RowId> CodeGeneration::CreateDenseClusters(const RowTable& table, size_t max_row_count) {
+std::vector<RowId> CodeGeneration::CreateDenseCells(const RowTable& table, size_t max_row_count) {
   // Every query is compared with every center, so their number is limited.
-  constexpr size_t kMaxClusterCount = 4096;
+  constexpr size_t kMaxCellCount = 4096;
   constexpr float kMinScaleRatio = 4;
-  const ClusterOptions options = GetClusterOptions(options_);
-  const std::span<const Cluster> clusters = cluster_set_.GetClusters();
-  const size_t used_count =
-      std::ranges::count_if(clusters, [](const Cluster& cluster) { return cluster.row_count > 0; });
-  std::vector<Cluster> new_clusters;
+  const CellOptions options = GetCellOptions(options_);
+  const std::span<const Cell> cells = cell_set_.GetCells();
+  const size_t used_count = std::ranges::count_if(cells, [](const Cell& cell) { return cell.row_count > 0; });
+  std::vector<Cell> new_cells;
   std::vector<RowId> rows;
   for (const DenseSample& sample : std::exchange(dense_samples_, {})) {
-    if (used_count + new_clusters.size() >= kMaxClusterCount) break;
-    const Cluster& source = clusters[sample.cluster];
-    Cluster cluster = CreateDenseCluster(ReadPoints(table, sample.rows), options);
-    const auto contains_center = [&](const Cluster& other) {
-      return kernel::MeasureResidual({options.shape, cluster.center.data(), other.center.data()},
-                                     options.limits)
+    if (used_count + new_cells.size() >= kMaxCellCount) break;
+    const Cell& source = cells[sample.cell];
+    Cell cell = CreateDenseCell(ReadPoints(table, sample.rows), options);
+    const auto contains_center = [&](const Cell& other) {
+      return kernel::MeasureResidual({options.shape, cell.center.data(), other.center.data()}, options.limits)
                  .length <= other.max_distance;
     };
-    if (kMinScaleRatio * cluster.base_scale > sample.scale || cluster.max_distance >= source.max_distance ||
-        std::ranges::any_of(new_clusters, contains_center))
+    if (kMinScaleRatio * cell.base_scale > sample.scale || cell.max_distance >= source.max_distance ||
+        std::ranges::any_of(new_cells, contains_center))
       continue;
     ResidualBuffer buffer;
-    const kernel::Residual residual = source.ComputeResidual(options.shape, cluster.center.data(), buffer);
+    const kernel::Residual residual = source.ComputeResidual(options.shape, cell.center.data(), buffer);
     const size_t first = rows.size();
     for (const auto& [key, tree] : source.trees)
-      tree.ListRowsNear(residual, cluster.max_distance, max_row_count, rows);
+      tree.ListRowsNear(residual, cell.max_distance, max_row_count, rows);
     if (rows.size() > max_row_count) {
       rows.resize(first);
       continue;
     }
     for (const RowId row : std::span(rows).subspan(first)) locator_->RemoveRow(row);
-    new_clusters.push_back(std::move(cluster));
+    new_cells.push_back(std::move(cell));
   }
-  if (!new_clusters.empty()) cluster_set_.AddClusters(std::move(new_clusters));
+  if (!new_cells.empty()) cell_set_.AddCells(std::move(new_cells));
   std::ranges::sort(rows);
   return rows;
 }

@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kSortedRowsPerChangedRow = 8;
 
 size_t CountBackgroundRows(const CodeGeneration& generation) {
-  return generation.GetClusterSet().GetClusters().front().row_count;
+  return generation.GetCellSet().GetCells().front().row_count;
 }
 
 }  // namespace

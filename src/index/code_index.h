@@ -37,7 +37,7 @@ class CodeIndex {
   // What decides the next refit of the newest generation.
   struct FitStatistics {
     size_t fitted_row_count = 0;
-    double background_share = 0;  // The background cluster had this share of the rows after the migration.
+    double background_share = 0;  // The background cell had this share of the rows after the migration.
     // This is the median distance between a row and its center in the first insertion.
     std::optional<float> center_distance;
     // These fields count the rows that were inserted since the fit: all, and those in batches farther from

@@ -39,8 +39,8 @@ class CodeIndexTest : public testing::Test {
   std::vector<const TreeNode*> ListLeaves() const {
     std::vector<const TreeNode*> nodes;
     for (const CodeGeneration* generation : codes_->ListGenerations()) {
-      for (const Cluster& cluster : generation->GetClusterSet().GetClusters()) {
-        for (const auto& [key, tree] : cluster.trees) nodes.push_back(&tree.GetRoot());
+      for (const Cell& cell : generation->GetCellSet().GetCells()) {
+        for (const auto& [key, tree] : cell.trees) nodes.push_back(&tree.GetRoot());
       }
     }
     for (size_t index = 0; index < nodes.size(); ++index) {
@@ -57,13 +57,12 @@ class CodeIndexTest : public testing::Test {
     return row_count;
   }
 
-  // Returns the number of a subtree's rows that lie in their cluster's sphere and in all of their boxes, or 0
+  // Returns the number of a subtree's rows that lie in their cell's sphere and in all of their boxes, or 0
   // if a node's row_count differs from it.
-  size_t CountBoundedRows(const CodeGeneration& generation, const Cluster& cluster,
-                          const TreeNode& node) const {
+  size_t CountBoundedRows(const CodeGeneration& generation, const Cell& cell, const TreeNode& node) const {
     size_t row_count = 0;
     for (const auto& child : node.children)
-      row_count += child ? CountBoundedRows(generation, cluster, *child) : 0;
+      row_count += child ? CountBoundedRows(generation, cell, *child) : 0;
     for (const CodeBlock& block : node.blocks) {
       for (size_t column = 0; column < kernel::kBlockRowCount; ++column) {
         if (block.rows[column] == kNoRow) continue;
@@ -72,7 +71,7 @@ class CodeIndexTest : public testing::Test {
             StoredRows(table_, {&block.rows[column], 1}, kSpace, RowKind::kItem).MapRows(transform);
         ResidualBuffer buffer;
         const kernel::Residual residual =
-            cluster.ComputeResidual(transform.GetShape(), point.points.data(), buffer);
+            cell.ComputeResidual(transform.GetShape(), point.points.data(), buffer);
         const auto contains_row = [&](const kernel::BoundingBox& box) {
           for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
             const float value = residual.point[axis] - residual.center[axis];
@@ -82,7 +81,7 @@ class CodeIndexTest : public testing::Test {
         };
         bool is_bounded =
             contains_row(block.box) &&
-            kernel::MeasureResidual(residual, generation.GetKernel().row_limits).length <= cluster.radius;
+            kernel::MeasureResidual(residual, generation.GetKernel().row_limits).length <= cell.radius;
         for (const TreeNode* ancestor = &node; ancestor != nullptr; ancestor = ancestor->parent)
           is_bounded &= contains_row(ancestor->box);
         row_count += is_bounded ? 1 : 0;
@@ -134,18 +133,17 @@ TEST_F(CodeIndexTest, MigratesABoundedNumberOfRowsPerCall) {
   EXPECT_EQ(codes_->ListGenerations().front()->CountRows(), next_id_);
 }
 
-TEST_F(CodeIndexTest, BoundsEveryRowOfRotatedClustersDuringARefit) {
+TEST_F(CodeIndexTest, BoundsEveryRowOfRotatedCellsDuringARefit) {
   CreateIndex({.min_rows_per_component = 1, .max_turnover = 0.001, .migrated_rows_per_thread = 20'000});
   for (size_t call = 0; call < 2; ++call) InsertRows(200);
   ASSERT_EQ(codes_->ListGenerations().size(), 2);
   size_t row_count = 0;
   for (const CodeGeneration* generation : codes_->ListGenerations()) {
-    const std::span<const Cluster> clusters = generation->GetClusterSet().GetClusters();
-    EXPECT_TRUE(
-        std::ranges::any_of(clusters, [](const Cluster& cluster) { return cluster.rotation.has_value(); }));
-    for (const Cluster& cluster : clusters) {
-      for (const auto& [key, tree] : cluster.trees)
-        row_count += CountBoundedRows(*generation, cluster, tree.GetRoot());
+    const std::span<const Cell> cells = generation->GetCellSet().GetCells();
+    EXPECT_TRUE(std::ranges::any_of(cells, [](const Cell& cell) { return cell.rotation.has_value(); }));
+    for (const Cell& cell : cells) {
+      for (const auto& [key, tree] : cell.trees)
+        row_count += CountBoundedRows(*generation, cell, tree.GetRoot());
     }
   }
   EXPECT_EQ(row_count, next_id_);
@@ -154,13 +152,12 @@ TEST_F(CodeIndexTest, BoundsEveryRowOfRotatedClustersDuringARefit) {
 TEST_F(CodeIndexTest, BoundsEveryRowWithSmallBuffers) {
   CreateIndex({.min_rows_per_component = 64, .max_buffer_bytes = 200'000});
   const CodeGeneration& generation = *codes_->ListGenerations().front();
-  const std::span<const Cluster> clusters = generation.GetClusterSet().GetClusters();
-  EXPECT_TRUE(
-      std::ranges::any_of(clusters, [](const Cluster& cluster) { return cluster.rotation.has_value(); }));
+  const std::span<const Cell> cells = generation.GetCellSet().GetCells();
+  EXPECT_TRUE(std::ranges::any_of(cells, [](const Cell& cell) { return cell.rotation.has_value(); }));
   size_t row_count = 0;
-  for (const Cluster& cluster : clusters) {
-    for (const auto& [key, tree] : cluster.trees)
-      row_count += CountBoundedRows(generation, cluster, tree.GetRoot());
+  for (const Cell& cell : cells) {
+    for (const auto& [key, tree] : cell.trees)
+      row_count += CountBoundedRows(generation, cell, tree.GetRoot());
   }
   EXPECT_EQ(row_count, next_id_);
 }

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "base/scheduling.h"
-#include "index/cluster_rotation.h"
+#include "index/cell_rotation.h"
 #include "index/selection.h"
 
 namespace snapknn::index {

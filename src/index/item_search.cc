@@ -23,17 +23,17 @@ class BatchSearch {
   BatchSearch(const SearchContext& context, std::span<const MappedQuery> queries, CandidateRanker::Mode mode,
               size_t thread_count)
       : context_(context),
-        clusters_(context.codes.GetClusterSet().GetClusters()),
+        cells_(context.codes.GetCellSet().GetCells()),
         query_count_(queries.size()),
         ranker_(context.table, context.codes, context.view, queries, mode),
         scanners_(thread_count) {}
 
-  // Scans each query's nearest cluster first, so that the other clusters are selected with a small tolerance.
-  void ScanClusters(std::span<const uint32_t> nearest_clusters) {
-    ClusterSelection nearest(query_count_, clusters_.size());
+  // Scans each query's nearest cell first, so that the other cells are selected with a small tolerance.
+  void ScanCells(std::span<const uint32_t> nearest_cells) {
+    CellSelection nearest(query_count_, cells_.size());
     for (uint32_t query = 0; query < query_count_; ++query) {
-      nearest.AddPair(query, nearest_clusters[query]);
-      if (clusters_[nearest_clusters[query]].has_sample) ranker_.StartGuess(query);
+      nearest.AddPair(query, nearest_cells[query]);
+      if (cells_[nearest_cells[query]].has_sample) ranker_.StartGuess(query);
     }
     for (const TreeSelection trees : {TreeSelection::kSampleTrees, TreeSelection::kMainTrees}) {
       ScanTrees(nearest, trees);
@@ -41,10 +41,9 @@ class BatchSearch {
         for (size_t query = first; query < end; ++query) ranker_.LowerTolerance(query);
       });
     }
-    if (clusters_.size() == 1) return;
-    ClusterSelection others =
-        context_.codes.GetClusterSet().SelectQueries(ranker_.GetBatch(), context_.runner);
-    for (uint32_t query = 0; query < query_count_; ++query) others.RemovePair(query, nearest_clusters[query]);
+    if (cells_.size() == 1) return;
+    CellSelection others = context_.codes.GetCellSet().SelectQueries(ranker_.GetBatch(), context_.runner);
+    for (uint32_t query = 0; query < query_count_; ++query) others.RemovePair(query, nearest_cells[query]);
     ScanTrees(others, TreeSelection::kAllTrees);
   }
 
@@ -63,28 +62,28 @@ class BatchSearch {
   uint64_t GetReadVectorCount() const { return ranker_.GetReadVectorCount(); }
 
  private:
-  void ScanTrees(const ClusterSelection& selection, TreeSelection trees) {
-    const ScanPlan plan = PlanScan(clusters_, selection, trees, scanners_.size());
+  void ScanTrees(const CellSelection& selection, TreeSelection trees) {
+    const ScanPlan plan = PlanScan(cells_, selection, trees, scanners_.size());
     ranker_.SetScannerCount(plan.worker_count);
     std::atomic<size_t> next_task = 0;
     context_.runner.RunTasks(plan.worker_count, [&](size_t worker) {
-      std::unique_ptr<ClusterScanner>& scanner = scanners_[worker];
+      std::unique_ptr<CellScanner>& scanner = scanners_[worker];
       for (size_t index = 0; (index = next_task++) < plan.tasks.size();) {
         if (!scanner)
-          scanner = std::make_unique<ClusterScanner>(context_.codes, ranker_.GetBatch(), context_.view,
-                                                     ranker_, context_.stop);
-        const auto& [cluster, subtrees] = plan.tasks[index];
-        scanner->ScanSubtrees(clusters_[cluster], selection.ListQueries(cluster), subtrees);
+          scanner = std::make_unique<CellScanner>(context_.codes, ranker_.GetBatch(), context_.view, ranker_,
+                                                  context_.stop);
+        const auto& [cell, subtrees] = plan.tasks[index];
+        scanner->ScanSubtrees(cells_[cell], selection.ListQueries(cell), subtrees);
       }
       if (scanner) scanned_pair_count_ += scanner->TakeScannedPairCount();
     });
   }
 
   const SearchContext& context_;
-  const std::span<const Cluster> clusters_;
+  const std::span<const Cell> cells_;
   const size_t query_count_;
   CandidateRanker ranker_;
-  std::vector<std::unique_ptr<ClusterScanner>> scanners_;
+  std::vector<std::unique_ptr<CellScanner>> scanners_;
   std::atomic<uint64_t> scanned_pair_count_ = 0;
 };
 
@@ -109,22 +108,22 @@ std::vector<uint32_t> SearchBatches(const SearchContext& context, std::span<cons
   const size_t width = transform.GetPointWidth();
   AlignedVector<float> points(indices.size() * width);
   std::vector<ToleranceTerms> terms(indices.size());
-  std::vector<uint32_t> nearest_clusters(indices.size());
+  std::vector<uint32_t> nearest_cells(indices.size());
   context.runner.VisitRanges(indices.size(), 256, [&](size_t first, size_t end) {
     std::vector<const float*> vectors;
     for (size_t position = first; position < end; ++position)
       vectors.push_back(queries[indices[position]].vector);
     transform.MapUserQueries(vectors, &points[first * width], &terms[first]);
-    std::ranges::copy(context.codes.GetClusterSet().FindNearestClusters(
+    std::ranges::copy(context.codes.GetCellSet().FindNearestCells(
                           std::span(points).subspan(first * width, vectors.size() * width)),
-                      &nearest_clusters[first]);
+                      &nearest_cells[first]);
   });
 
-  // The queries of one cluster share a batch.
+  // The queries of one cell share a batch.
   std::vector<uint32_t> positions(indices.size());
   std::iota(positions.begin(), positions.end(), 0);
-  std::ranges::stable_sort(positions, {}, [&](uint32_t position) { return nearest_clusters[position]; });
-  std::ranges::sort(nearest_clusters);
+  std::ranges::stable_sort(positions, {}, [&](uint32_t position) { return nearest_cells[position]; });
+  std::ranges::sort(nearest_cells);
   std::vector<MappedQuery> mapped_queries;
   for (const uint32_t position : positions) {
     const std::vector<Neighbor>& hits = result.hits[indices[position]];
@@ -146,7 +145,7 @@ std::vector<uint32_t> SearchBatches(const SearchContext& context, std::span<cons
     const size_t count = get_first(batch + 1) - first;
     searches[batch]
         .emplace(context, std::span(mapped_queries).subspan(first, count), mode, thread_count)
-        .ScanClusters(std::span(nearest_clusters).subspan(first, count));
+        .ScanCells(std::span(nearest_cells).subspan(first, count));
   };
   if (PrefersSequentialScoring(context.table, mapped_queries)) {
     std::vector<UnscoredBatch> batches(batch_count);

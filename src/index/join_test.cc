@@ -128,7 +128,7 @@ TEST_P(JoinTest, EqualsBruteForce) {
   CheckJoin({37, metric}, static_cast<Shape>(shape), 9500, 100, ++seed);
 }
 
-TEST_P(JoinTest, EqualsBruteForceInRotatedClusters) {
+TEST_P(JoinTest, EqualsBruteForceInRotatedCells) {
   const auto [metric, shape] = GetParam();
   const uint64_t initial_count = GetProbeCounts()["cluster_rotated"];
   uint64_t seed = shape;

@@ -20,7 +20,7 @@ using LevelThresholds = std::array<int32_t, kernel::kMaxLevelCount>;
     const float query_error = lengths.errors[level] * scale;
     const float row_error = tree.errors[level];
     const float both_errors = query_error + row_error;
-    // The triangle inequality gives the smaller margin, unless the query is far from a small cluster.
+    // The triangle inequality gives the smaller margin, unless the query is far from a small cell.
     const float by_distance =
         lengths.squared_code_lengths[level] * squared_scale - both_errors * (2 * reach + both_errors);
     const float by_product = lengths.squared_residual_lengths[level] * squared_scale -
@@ -54,12 +54,12 @@ QueryChunk::QueryChunk(const CoordinateTransform& transform, const kernel::Filte
       thresholds_(capacity_ * shape_.level_count),
       tree_{.rounding_bound = transform.GetRoundingBound()} {}
 
-void QueryChunk::EncodeQueries(const Cluster& cluster, std::span<const uint32_t> batch_indices, float scale) {
+void QueryChunk::EncodeQueries(const Cell& cell, std::span<const uint32_t> batch_indices, float scale) {
   batch_indices_ = batch_indices;
   scale_ = scale;
-  tree_.reference_tolerance = batch_.row_tolerance_factor * cluster.reference_tolerance;
+  tree_.reference_tolerance = batch_.row_tolerance_factor * cell.reference_tolerance;
   const auto width = static_cast<uint32_t>(shape_.GetWidth());
-  const float* center = cluster.center.data();
+  const float* center = cell.center.data();
   const double squared_center_length = -ComputeDistance({width, Metric::kInnerProduct}, center, center);
   point_rounding_ = static_cast<float>(3 * (CoordinateTransform::kPointRoundingBound * squared_center_length +
                                             CoordinateTransform::kMinTolerance));
@@ -69,7 +69,7 @@ void QueryChunk::EncodeQueries(const Cluster& cluster, std::span<const uint32_t>
   for (size_t query = 0; query < batch_indices.size(); ++query) {
     const size_t offset = query * shape_.GetWordCount();
     const int32_t fine_sum = kernel::QuantizeQuery(
-        cluster.ComputeResidual(shape_, &batch_.points[size_t{batch_indices[query]} * width], buffer), scale,
+        cell.ComputeResidual(shape_, &batch_.points[size_t{batch_indices[query]} * width], buffer), scale,
         fine_scale_, kernel::kCodeOffset - row_code_offset_, &codes_[offset], &fine_codes_[offset],
         lengths_[query]);
     offset_products_[2 * query] = row_code_offset_ * static_cast<int32_t>(lengths_[query].code_sums.back());

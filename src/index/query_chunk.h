@@ -1,8 +1,8 @@
-// Queries that are encoded around one cluster's center with one scale, and the margins that make the tests on
+// Queries that are encoded around one cell's center with one scale, and the margins that make the tests on
 // their codes exact. docs/kernel.md derives the margins.
 #pragma once
 
-#include "index/cluster.h"
+#include "index/cell.h"
 #include "index/coordinate_transform.h"
 
 namespace snapknn::index {
@@ -58,8 +58,8 @@ class QueryChunk {
   float GetTolerance(size_t query) const { return tolerances_[query]; }
 
   // Encodes at most kMaxListSize queries of the batch. `batch_indices` must stay valid.
-  void EncodeQueries(const Cluster& cluster, std::span<const uint32_t> batch_indices, float scale);
-  // Prepares the methods below for one tree of the cluster.
+  void EncodeQueries(const Cell& cell, std::span<const uint32_t> batch_indices, float scale);
+  // Prepares the methods below for one tree of the cell.
   void SelectTree(const CodeTree& tree);
 
   // Adopts the query's tolerance in the batch, which may have fallen.

@@ -22,7 +22,7 @@ struct Sphere {
 class SphereFinder {
  public:
   SphereFinder(const CodeGeneration& codes, const QueryPoints& queries)
-      : clusters_(codes.GetClusterSet()), queries_(queries), width_(codes.GetTransform().GetPointWidth()) {}
+      : cells_(codes.GetCellSet()), queries_(queries), width_(codes.GetTransform().GetPointWidth()) {}
 
   std::span<const float> GetPoint(size_t query) const { return {&queries_.points[query * width_], width_}; }
 
@@ -33,8 +33,8 @@ class SphereFinder {
 
   // Returns the squared radius of a typical ball near the query.
   double EstimateSquaredBallRadius(size_t query) const {
-    const Cluster& cluster = clusters_.GetClusters()[clusters_.FindNearestClusters(GetPoint(query)).front()];
-    return queries_.tolerances[query] + double{queries_.row_tolerance_factor} * cluster.reference_tolerance;
+    const Cell& cell = cells_.GetCells()[cells_.FindNearestCells(GetPoint(query)).front()];
+    return queries_.tolerances[query] + double{queries_.row_tolerance_factor} * cell.reference_tolerance;
   }
 
   Sphere CreateSphere(std::span<const uint32_t> members) const {
@@ -51,7 +51,7 @@ class SphereFinder {
   }
 
  private:
-  const ClusterSet& clusters_;
+  const CellSet& cells_;
   const QueryPoints& queries_;
   const uint32_t width_;
 };

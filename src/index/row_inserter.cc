@@ -30,38 +30,37 @@ std::vector<RowInserter::DeferredRow> RowInserter::EncodeRows(std::span<const Ro
   const kernel::PointShape shape = transform_.GetShape();
   const RowPoints points =
       StoredRows(table_, rows, transform_.GetSpace(), transform_.GetRowKind()).MapRows(transform_);
-  const std::vector<uint32_t> labels = cluster_set_.AssignRows(points.points);
+  const std::vector<uint32_t> labels = cell_set_.AssignRows(points.points);
   std::vector<DeferredRow> deferred_rows;
   ResidualBuffer buffer;
   for (size_t offset = 0, index = first; offset < rows.size(); ++offset, ++index) {
     const RowId row = rows[offset];
-    Cluster& cluster = cluster_set_.GetClusters()[labels[offset]];
+    Cell& cell = cell_set_.GetCells()[labels[offset]];
     const kernel::Residual residual =
-        cluster.ComputeResidual(shape, &points.points[offset * shape.GetWidth()], buffer);
+        cell.ComputeResidual(shape, &points.points[offset * shape.GetWidth()], buffer);
     const kernel::ResidualExtent extent = kernel::MeasureResidual(residual, limits_);
-    TreeKey key{cluster.has_sample && MixBits(row + 1) % kRowsPerSampleRow == 0, 0};
-    float scale = cluster.base_scale;
+    TreeKey key{cell.has_sample && MixBits(row + 1) % kRowsPerSampleRow == 0, 0};
+    float scale = cell.base_scale;
     for (; scale < extent.min_scale; scale *= 2) ++key.scale_exponent;
     const kernel::CodeLengths lengths = kernel::QuantizeRow(residual, scale, GetCodes(index));
     const auto error = static_cast<uint8_t>(lengths.errors.back() / GetErrorUnit(shape) + 1);
     encoded_rows_[index].row = {row, points.tolerances[offset], table_.GetViews(row), error};
     distances_[index] = extent.length;
-    if (const auto tree = cluster.trees.find(key);
-        tree != cluster.trees.end() && tree->second.CoversRow(lengths)) {
+    if (const auto tree = cell.trees.find(key); tree != cell.trees.end() && tree->second.CoversRow(lengths)) {
       AssignLeaf(index, tree->second);
     } else {
-      deferred_rows.push_back({index, &cluster, key, lengths});
+      deferred_rows.push_back({index, &cell, key, lengths});
     }
   }
   return deferred_rows;
 }
 
 void RowInserter::AssignDeferredRow(const DeferredRow& row) {
-  std::map<TreeKey, CodeTree>& trees = row.cluster->trees;
+  std::map<TreeKey, CodeTree>& trees = row.cell->trees;
   if (!trees.contains(row.key)) {
-    const std::optional<ClusterRotation>& rotation = row.cluster->rotation;
+    const std::optional<CellRotation>& rotation = row.cell->rotation;
     trees.try_emplace(
-        row.key, transform_.GetShape(), limits_, std::ldexp(row.cluster->base_scale, row.key.scale_exponent),
+        row.key, transform_.GetShape(), limits_, std::ldexp(row.cell->base_scale, row.key.scale_exponent),
         ComputeVarianceWeights(rotation ? rotation->GetBoxVariances() : transform_.GetBoxVariances()),
         locator_);
   }

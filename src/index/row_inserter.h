@@ -1,18 +1,18 @@
-// Encodes stored rows and appends them to the trees of their clusters, on all threads.
+// Encodes stored rows and appends them to the trees of their cells, on all threads.
 #pragma once
 
-#include "index/cluster_set.h"
+#include "index/cell_set.h"
 
 namespace snapknn::index {
 
 class RowInserter {
  public:
   RowInserter(const RowTable& table, const CoordinateTransform& transform, const kernel::FilterKernel& kernel,
-              ClusterSet& cluster_set, RowLocator& locator)
+              CellSet& cell_set, RowLocator& locator)
       : table_(table),
         transform_(transform),
         limits_(kernel.row_limits),
-        cluster_set_(cluster_set),
+        cell_set_(cell_set),
         locator_(locator) {}
 
   // Returns the median distance between the rows and their centers. The trees then need
@@ -29,7 +29,7 @@ class RowInserter {
   // A row whose tree does not exist yet, or whose tree's bounds do not cover it.
   struct DeferredRow {
     size_t index;
-    Cluster* cluster;
+    Cell* cell;
     TreeKey key;
     kernel::CodeLengths lengths;
   };
@@ -44,7 +44,7 @@ class RowInserter {
   const RowTable& table_;
   const CoordinateTransform& transform_;
   const kernel::CodeLimits limits_;
-  ClusterSet& cluster_set_;
+  CellSet& cell_set_;
   RowLocator& locator_;
   // These arrays describe the rows of the batch.
   AlignedVector<EncodedRow> encoded_rows_;

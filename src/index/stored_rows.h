@@ -3,7 +3,7 @@
 
 #include <cstring>
 
-#include "index/cluster_training.h"
+#include "index/cell_training.h"
 #include "index/coordinate_transform.h"
 
 namespace snapknn::index {

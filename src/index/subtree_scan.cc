@@ -11,38 +11,38 @@ constexpr double kRowReadCost = 64;     // A chunk of queries pays this for each
 constexpr double kMinWorkerCost = 2e7;  // Starting a thread on a scan costs about a twentieth of this.
 // A task's encoding may be this share of its scan if threads would otherwise be idle, and the smaller share
 // if more tasks only improve the balance.
-constexpr double kMaxEncodingShare = 0.25;
-constexpr double kBalancingEncodingShare = 0.03;
+constexpr double kMaxEncodingFraction = 0.25;
+constexpr double kBalancingEncodingFraction = 0.03;
 constexpr size_t kMaxTasksPerThread = 4;
 // The chunks of a large batch find the codes of this many rows in the CPU's cache.
 constexpr size_t kMaxCachedRowCount = 3 << 17;
 constexpr size_t kSubtreesPerTask = 16;
 
-void VisitTrees(const Cluster& cluster, TreeSelection trees, const auto& visit) {
-  for (const auto& [key, tree] : cluster.trees) {
+void VisitTrees(const Cell& cell, TreeSelection trees, const auto& visit) {
+  for (const auto& [key, tree] : cell.trees) {
     if (trees != (key.is_sample ? TreeSelection::kMainTrees : TreeSelection::kSampleTrees))
       visit(Subtree{&tree, &tree.GetRoot(), key.is_sample});
   }
 }
 
-struct ClusterScan {
+struct CellScan {
   double GetScanCost() const { return row_count * (query_count + kRowReadCost); }
   double GetEncodingCost() const { return query_count * kEncodingCost; }
 
-  size_t cluster;
+  size_t cell;
   size_t query_count;
   size_t row_count = 0;
 };
 
 // Returns the number of tasks for a scan that deserves `thread_share` of the threads.
-size_t ChooseTaskCount(const ClusterScan& scan, double thread_share, size_t worker_count) {
+size_t ChooseTaskCount(const CellScan& scan, double thread_share, size_t worker_count) {
   const double max_count = scan.GetScanCost() / scan.GetEncodingCost();
   double count = 1;
   if (worker_count > 1) {
     // Whole multiples of the threads leave none idle at the end.
     const double tasks_per_thread = std::clamp<double>(
-        std::floor(kBalancingEncodingShare * max_count / thread_share), 1, kMaxTasksPerThread);
-    count = std::clamp(std::floor(kMaxEncodingShare * max_count), 1.0,
+        std::floor(kBalancingEncodingFraction * max_count / thread_share), 1, kMaxTasksPerThread);
+    count = std::clamp(std::floor(kMaxEncodingFraction * max_count), 1.0,
                        std::ceil(tasks_per_thread * thread_share));
   }
   if (scan.query_count > kernel::kMaxListSize)
@@ -67,31 +67,31 @@ void DistributeSubtrees(Subtree subtree, size_t max_row_count, std::span<ScanTas
 }  // namespace
 
 size_t GetMaxTaskCount(size_t row_count) {
-  return std::max<size_t>(1, kBalancingEncodingShare * row_count / kEncodingCost);
+  return std::max<size_t>(1, kBalancingEncodingFraction * row_count / kEncodingCost);
 }
 
-ScanPlan PlanScan(std::span<const Cluster> clusters, const ClusterSelection& selection, TreeSelection trees,
+ScanPlan PlanScan(std::span<const Cell> cells, const CellSelection& selection, TreeSelection trees,
                   size_t thread_count) {
-  std::vector<ClusterScan> scans;
+  std::vector<CellScan> scans;
   double total_cost = 0;
-  for (size_t cluster = 0; cluster < clusters.size(); ++cluster) {
-    ClusterScan scan{cluster, selection.CountQueries(cluster)};
+  for (size_t cell = 0; cell < cells.size(); ++cell) {
+    CellScan scan{cell, selection.CountQueries(cell)};
     if (scan.query_count > 0)
-      VisitTrees(clusters[cluster], trees, [&](Subtree root) { scan.row_count += root.node->row_count; });
+      VisitTrees(cells[cell], trees, [&](Subtree root) { scan.row_count += root.node->row_count; });
     if (scan.row_count == 0) continue;
     scans.push_back(scan);
     total_cost += scan.GetScanCost() + scan.GetEncodingCost();
   }
   ScanPlan plan{.worker_count = std::clamp<size_t>(total_cost / kMinWorkerCost, 1, thread_count)};
-  for (const ClusterScan& scan : scans) {
+  for (const CellScan& scan : scans) {
     const double thread_share =
         plan.worker_count * (scan.GetScanCost() + scan.GetEncodingCost()) / total_cost;
     const size_t task_count = ChooseTaskCount(scan, thread_share, plan.worker_count);
-    plan.tasks.resize(plan.tasks.size() + task_count, {scan.cluster});
+    plan.tasks.resize(plan.tasks.size() + task_count, {scan.cell});
     std::vector<size_t> row_counts(task_count);
     const size_t max_row_count =
         task_count == 1 ? SIZE_MAX : scan.row_count / (kSubtreesPerTask * task_count);
-    VisitTrees(clusters[scan.cluster], trees, [&](Subtree root) {
+    VisitTrees(cells[scan.cell], trees, [&](Subtree root) {
       DistributeSubtrees(root, max_row_count, std::span(plan.tasks).last(task_count), row_counts);
     });
   }

@@ -2,7 +2,7 @@
 // batch reads each block once, however many threads there are.
 #pragma once
 
-#include "index/cluster_set.h"
+#include "index/cell_set.h"
 
 namespace snapknn::index {
 
@@ -14,9 +14,9 @@ struct Subtree {
   bool is_sample;
 };
 
-// The subtrees of one cluster for which one thread encodes the queries. Those of one tree are adjacent.
+// The subtrees of one cell for which one thread encodes the queries. Those of one tree are adjacent.
 struct ScanTask {
-  size_t cluster;
+  size_t cell;
   std::vector<Subtree> subtrees;
 };
 
@@ -28,8 +28,8 @@ struct ScanPlan {
 // Returns the number of threads among which `row_count` rows can be divided at a small cost.
 size_t GetMaxTaskCount(size_t row_count);
 
-// Plans the scan of those clusters for which `selection` has queries.
-ScanPlan PlanScan(std::span<const Cluster> clusters, const ClusterSelection& selection, TreeSelection trees,
+// Plans the scan of those cells for which `selection` has queries.
+ScanPlan PlanScan(std::span<const Cell> cells, const CellSelection& selection, TreeSelection trees,
                   size_t thread_count);
 
 }  // namespace snapknn::index

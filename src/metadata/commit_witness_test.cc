@@ -80,7 +80,7 @@ TEST_F(CommitWitnessTest, TwoSessionsCannotRecoverAtOneTerm) {
   EXPECT_EQ(FindLastRevision({0, 1}), 10);
   const WitnessTally rival = AskWitnesses({1, 2}, /*session_id=*/2);
   EXPECT_FALSE(rival.FindLastCommit());
-  EXPECT_EQ(rival.GetRivalTerm(), 2);
+  EXPECT_EQ(rival.GetConflictingTerm(), 2);
 }
 
 TEST_F(CommitWitnessTest, SummaryCountsOnlyForItsOwnQuery) {
@@ -92,7 +92,7 @@ TEST_F(CommitWitnessTest, SummaryCountsOnlyForItsOwnQuery) {
   EXPECT_FALSE(tally.FindLastCommit());
   tally.AddSummary(AskWitnesses({1, 2}).CreateSummary());
   EXPECT_EQ(tally.FindLastCommit().value_or(CommitReceipt()).revision(), 11);
-  EXPECT_EQ(tally.GetRivalTerm(), 2);
+  EXPECT_EQ(tally.GetConflictingTerm(), 2);
 }
 
 TEST_F(CommitWitnessTest, AnotherClusterGetsNeitherAReportNorAPromise) {

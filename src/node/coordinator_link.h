@@ -37,7 +37,7 @@ class CoordinatorLink {
   bool WasEverConnected() const { return engine_.GetPublication().has_revision(); }
   // Returns whether the cluster may need an election. That includes a heartbeat that is late but has not
   // failed.
-  bool IsCoordinatorInDoubt() const { return !is_connected_ || is_heartbeat_late_ || IsInHandover(); }
+  bool IsCoordinatorSuspected() const { return !is_connected_ || is_heartbeat_late_ || IsInHandover(); }
   // Returns whether this node is quarantined for a fault, or its disk hangs.
   bool IsImpaired() const {
     return !heartbeat_.fault().cause().empty() ||
@@ -56,7 +56,7 @@ class CoordinatorLink {
   bool IsDrained() const { return is_excluded_ && is_drained_; }
   // Returns whether any reply has said that this process holds its share of the shards.
   bool HasHeldShare() const { return has_held_share_; }
-  // The signal is notified when IsConnected changes, when IsCoordinatorInDoubt becomes true, and after each
+  // The signal is notified when IsConnected changes, when IsCoordinatorSuspected becomes true, and after each
   // heartbeat while IsDrained holds or there is a GetDiskQuarantineCause.
   Signal& GetChangeSignal() { return changed_; }
   // Returns why this node has no coordinator.

@@ -68,7 +68,7 @@ Task<> Election::RunElections() {
   const Duration period =
       dependencies_.config.failure_timeout / (dependencies_.config.node_count > 128 ? 5 : 30);
   while (!is_stopped_) {
-    co_await link_.GetChangeSignal().WaitUntil([&] { return link_.IsCoordinatorInDoubt(); });
+    co_await link_.GetChangeSignal().WaitUntil([&] { return link_.IsCoordinatorSuspected(); });
     is_nominated_ = false;
     const std::optional<Error> error = co_await CatchError(WatchHead());
     if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
@@ -144,7 +144,7 @@ bool Election::IsCandidacyDue(const pb::Head& head) const {
   Duration due_time = head_time_;
   // A node whose own event loop is late would renew a lease no sooner, so it waits up to 10 times as long.
   const double factor =
-      std::clamp(link_.GetLoad().loop_delay_share() / coordinator::kMaxNormalLoopDelayShare, 1.0, 10.0);
+      std::clamp(link_.GetLoad().loop_delay_share() / coordinator::kMaxNormalLoopDelayFraction, 1.0, 10.0);
   if (!head.has_resigned())
     due_time += std::chrono::ceil<Duration>(factor * std::chrono::milliseconds(head.failure_timeout_ms()));
   // No peer is known to reach a new process, so the members that have survived the coordinator go first.

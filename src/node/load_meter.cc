@@ -8,7 +8,7 @@ namespace {
 
 // A compute job that uses a smaller share of one core is blocked. A few dozen disk reads per second exceed
 // it.
-constexpr double kMinProgressCpuShare = 0.001;
+constexpr double kMinProgressCpuFraction = 0.001;
 
 }  // namespace
 
@@ -37,7 +37,7 @@ void LoadMeter::RecordCounters(Duration now, const ResourceUsage& usage, uint64_
 
     const bool is_blocked =
         previous.compute_job_count > 0 && usage.compute_job_count > 0 &&
-        usage.compute_cpu_seconds - previous.compute_cpu_seconds < kMinProgressCpuShare * seconds;
+        usage.compute_cpu_seconds - previous.compute_cpu_seconds < kMinProgressCpuFraction * seconds;
     load_.set_blocked_seconds(is_blocked ? load_.blocked_seconds() + seconds : 0);
   }
   counters_ = {now, usage, network_bytes};

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/error.h"
-#include "index/cell_training.h"
+#include "index/centroid_training.h"
 #include "index/kmeans.h"
 #include "partition/cell_packing.h"
 
@@ -31,7 +31,7 @@ constexpr uint32_t kCoarseCellsPerRegion = 16;
 constexpr uint32_t kCellBudget = 1280;
 
 // A pair costs about this many multiply-adds per coordinate on data whose blocks prune.
-constexpr double kScannedCoordinateShare = 0.1;
+constexpr double kScannedCoordinateFraction = 0.1;
 // Beyond this multiple of the square grid's copies, each further copy of a ball saves little time.
 constexpr double kMaxCopyFactor = 2;
 
@@ -97,26 +97,26 @@ std::vector<uint32_t> ComputeGroupSizes(const Eigen::ArrayXd& loads, uint32_t no
 // boxes. That helps as far as space can be divided at all. journal/design/partitioning.md has the
 // measurements.
 double EstimateScanSaving(const PlannerInput& input, const CellProfile& profile, uint32_t region_count) {
-  constexpr double kExponentPerVarianceShare = 0.2;
-  const double scan_cost = GetPairsPerItem(input) * profile.crossed_pair_share * kScannedCoordinateShare *
+  constexpr double kExponentPerVarianceFraction = 0.2;
+  const double scan_cost = GetPairsPerItem(input) * profile.crossed_pair_share * kScannedCoordinateFraction *
                            input.space.dimension / kMultiplyAddsPerDelivery;
   const double region_ratio = static_cast<double>(GetInitialRegionCount(input)) / region_count;
   return scan_cost *
-         (1 - std::pow(region_ratio, kExponentPerVarianceShare * profile.explained_variance_share));
+         (1 - std::pow(region_ratio, kExponentPerVarianceFraction * profile.explained_variance_share));
 }
 
 // Returns the limit of the mean copies of a ball. It is the square grid's, unless spare memory saves scan
 // time.
 double GetMaxBallCopies(const PlannerInput& input, const CellProfile& profile) {
   // Uniform data has a share below this one, and gains nothing from smaller blocks.
-  constexpr double kMinExplainedVarianceShare = 0.25;
+  constexpr double kMinExplainedVarianceFraction = 0.25;
   const uint32_t grid_copies = GetInitialRegionCount(input);
-  if (input.ball_sample.ids.empty() || profile.explained_variance_share < kMinExplainedVarianceShare ||
+  if (input.ball_sample.ids.empty() || profile.explained_variance_share < kMinExplainedVarianceFraction ||
       EstimateScanSaving(input, profile, 2 * grid_copies) < grid_copies)
     return grid_copies;
-  const double affordable_copies =
+  const double max_copy_count =
       static_cast<double>(input.spare_memory_bytes) / GetBallCopyBytes(input.space) / (input.user_count + 1);
-  return std::min(grid_copies + affordable_copies, kMaxCopyFactor * grid_copies);
+  return std::min(grid_copies + max_copy_count, kMaxCopyFactor * grid_copies);
 }
 
 Candidate CreateCandidate(const PlannerInput& input, const CellSet& cells, const CellProfile& profile,

@@ -168,10 +168,10 @@ TEST(PlannerTest, BalancesBothTheItemsAndTheScansOfSeparatedTopics) {
 // Where the indexes prune well, a member's time in an initial join follows the queries of its region.
 TEST(PlannerTest, BalancesTheUsersAndKeepsTopicsWholeIfFewPairsAreScanned) {
   constexpr uint32_t kNodeCount = 38;
-  constexpr double kFanShare = 1.0 / 15;
+  constexpr double kFanFraction = 1.0 / 15;
   const workload::StormSource source(
       workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated}),
-      {.fan_share = kFanShare});
+      {.fan_share = kFanFraction});
   const SampleSizes sizes = GetSampleSizes(kSpace, kNodeCount);
   const Sample sample(source, 0, sizes.item_count, sizes.ball_count, 0.2);
   PlannerInput input = sample.CreateInput(kNodeCount);
@@ -186,7 +186,7 @@ TEST(PlannerTest, BalancesTheUsersAndKeepsTopicsWholeIfFewPairsAreScanned) {
   for (const uint32_t region : plan.regions.FindHomeRegions(new_sample.users, runner))
     user_shares[region] += 1.0 / new_sample.ids.size();
   // The fans are in one cell, which also has the users of their topic.
-  EXPECT_THAT(user_shares, testing::Each(testing::Lt(1.5 * kFanShare)));
+  EXPECT_THAT(user_shares, testing::Each(testing::Lt(1.5 * kFanFraction)));
   const Copies copies = MeasureCopies(plan, new_sample);
   EXPECT_LT(copies.ball, 1.15);
   EXPECT_LT(copies.item_skew, 1.2);

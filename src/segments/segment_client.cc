@@ -55,7 +55,7 @@ SegmentClient::SegmentClient(Runtime& runtime, rpc::Rpc& rpc, SegmentStore& stor
 }
 
 Task<> SegmentClient::CopySegment(pb::SegmentLocation location) {
-  if (TravelsInParts(location.segment())) {
+  if (NeedsMultipartTransfer(location.segment())) {
     PartHeader header{.segment_id = SegmentId::FromMessage(location.segment().id()),
                       .file_bytes = location.segment().size()};
     const auto write_part = [&](Part part) {

@@ -41,7 +41,7 @@ class SegmentClient {
   Task<std::string> ReadSegment(pb::SegmentLocation location, std::optional<uint64_t> section,
                                 std::stop_token stop = {}, Priority priority = Priority::kForeground);
 
-  bool TravelsInParts(const pb::Segment& segment) const {
+  bool NeedsMultipartTransfer(const pb::Segment& segment) const {
     return segment.size() > store_.GetMaxMessageBytes();
   }
 

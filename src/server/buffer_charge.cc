@@ -24,7 +24,7 @@ void BufferCharge::SetByteCount(size_t byte_count) {
   const size_t charged_bytes = PredictChargedBytes(0);
   const size_t difference = charged_bytes - std::exchange(charged_bytes_, charged_bytes);
   front_end_.buffered_byte_count += difference;
-  if (overtaking_generation_ == queue_.generation) queue_.overtaking_bytes += difference;
+  if (overtaking_generation_ == queue_.generation) queue_.bypass_bytes += difference;
 }
 
 bool BufferCharge::NeedsAdmission(size_t message_bytes, bool is_write) const {
@@ -42,7 +42,7 @@ size_t BufferCharge::EstimateMissingBytes() const {
          charged_bytes_;
 }
 
-bool BufferCharge::TryAcquireRoom(size_t added_bytes) {
+bool BufferCharge::TryReserveBytes(size_t added_bytes) {
   const size_t total_bytes = PredictTotal(added_bytes);
   if (!HasQueue()) return total_bytes <= GetLargeRequestCapacity();
   const BufferCharge& oldest = GetOldestCharge();
@@ -53,11 +53,11 @@ bool BufferCharge::TryAcquireRoom(size_t added_bytes) {
 
   // A request may overtake the oldest one while that would not fit even without those that have overtaken it.
   // A very large one does so only late, since it would be refused if the oldest one then needed its memory.
-  const size_t other_bytes = front_end_.buffered_byte_count - queue_.overtaking_bytes;
+  const size_t other_bytes = front_end_.buffered_byte_count - queue_.bypass_bytes;
   if (!oldest.IsWaiting() || other_bytes + missing_bytes <= GetOldestRequestCapacity()) return false;
   if (PredictChargedBytes(added_bytes) > GetWaitingCapacity() / 2 && !oldest.HasWaitedLong()) return false;
   if (std::exchange(overtaking_generation_, queue_.generation) != queue_.generation)
-    queue_.overtaking_bytes += charged_bytes_;
+    queue_.bypass_bytes += charged_bytes_;
   return true;
 }
 
@@ -66,7 +66,7 @@ bool BufferCharge::TryAdmitRequest(size_t added_bytes) {
   if (sequence_number_ == 0) sequence_number_ = ++queue_.last_sequence_number;
   const size_t needed_bytes = PredictChargedBytes(added_bytes);
   if (needed_bytes <= admitted_bytes_) return true;
-  if (!TryAcquireRoom(added_bytes)) return false;
+  if (!TryReserveBytes(added_bytes)) return false;
   if (is_queued_) reserved_bytes_ = needed_bytes;
   SetByteCount(held_bytes_);
   admitted_bytes_ = charged_bytes_;

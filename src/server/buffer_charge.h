@@ -118,7 +118,7 @@ class BufferCharge {
   bool HasWaitedLong() const;
   // Returns the room that younger requests leave for this one.
   size_t EstimateMissingBytes() const;
-  bool TryAcquireRoom(size_t added_bytes);
+  bool TryReserveBytes(size_t added_bytes);
   // Ends the wait or the reservation if that is due.
   void ServeRequest(Duration now);
   void RefuseRequest(const AdmissionCallback& callback);

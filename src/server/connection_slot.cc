@@ -11,7 +11,7 @@ constexpr size_t kAuthenticationBytes = 64 << 10;
 // A wait ignores the end of the input for this long.
 constexpr Duration kGracePeriod = 2s;
 // The cluster's capacity falls once a node requires 75% of its limit.
-constexpr double kMaxRequiredShare = 0.7;
+constexpr double kMaxRequiredFraction = 0.7;
 // An inspection takes about 0.5 ms, and each of 10,000 connections gets one per second.
 constexpr Duration kInspectionPeriod = 100ms;
 constexpr size_t kConnectionsPerInspection = 1024;
@@ -34,7 +34,7 @@ bool HasSpareMemory(const FrontEnd& front_end, size_t byte_count) {
   const ResourceUsage usage = front_end.runtime.GetResourceUsage();
   const size_t total_bytes = usage.required_memory_bytes + connections.state_bytes +
                              connections.kernel_bytes + connections.read_ahead_bytes + byte_count;
-  return total_bytes <= kMaxRequiredShare * usage.memory_limit_bytes && !IsMemoryNearLimit();
+  return total_bytes <= kMaxRequiredFraction * usage.memory_limit_bytes && !IsMemoryNearLimit();
 }
 
 ConnectionSlot::ConnectionSlot(FrontEnd& front_end, Protocol protocol,

@@ -61,14 +61,14 @@ struct AdmissionQueue {
   // Call this when another request becomes the oldest.
   void StartGeneration() {
     ++generation;
-    overtaking_bytes = 0;
+    bypass_bytes = 0;
   }
 
   std::map<uint64_t, BufferCharge*> charges;  // By sequence number, so the oldest is first.
   uint64_t last_sequence_number = 0;
   uint64_t generation = 1;
-  size_t overtaking_bytes = 0;  // The charges of the connections that have overtaken the oldest request.
-  size_t kernel_bytes = 0;      // An upper bound on the unread input of these requests.
+  size_t bypass_bytes = 0;  // The charges of the connections that have overtaken the oldest request.
+  size_t kernel_bytes = 0;  // An upper bound on the unread input of these requests.
   std::optional<Runtime::TimerId> timer;
 };
 

@@ -21,18 +21,18 @@ namespace {
 constexpr double kMinEqualLimitRatio = 0.99;
 // A node may hold this share of its limit beside an even share of the rows, at no cost in capacity. It covers
 // the coordinator's state, uneven partitions, and the unused entries that removals leave in tables.
-constexpr double kOverheadShare = 0.1;
+constexpr double kOverheadFraction = 0.1;
 // The overhead of the shards may take half of that, which a default shard count never exceeds.
-constexpr double kShardOverheadShare = kOverheadShare / 2;
+constexpr double kShardOverheadFraction = kOverheadFraction / 2;
 // Items of an unknown region may take this further share, so that a load does not stall just below the
 // capacity.
-constexpr double kUnreportedItemShare = 0.03;
-constexpr double kUnreportedItemDiskShare = 0.01;
+constexpr double kUnreportedItemFraction = 0.03;
+constexpr double kUnreportedItemDiskFraction = 0.01;
 // The excess of a scratch file over the mean counts this many times. A quarter of the file may become gaps,
 // and a replan stores an eighth of the partitions twice.
 constexpr double kScratchExcessFactor = 1.5;
 // Compaction starts before the usable disk space is exhausted, because writes continue while it runs.
-constexpr double kCompactionStartShare = 0.8;
+constexpr double kCompactionStartFraction = 0.8;
 // A heartbeat reports growth after the node's window, and after its own delay.
 constexpr Duration kReportDelay = kRequiredMemoryWindow + 1s;
 // A refused write may need more than the headroom that remains, so a refusal alone marks the cluster as full.
@@ -40,7 +40,7 @@ constexpr Duration kShortageReportTime = 30s;
 constexpr std::string_view kNoUsageMessage =
     "the coordinator is waiting for the memory and disk usage of the nodes";
 // Snapshots are paced once the change records have only this share of their budget left.
-constexpr double kPacedChangeShare = 0.25;
+constexpr double kPacedChangeFraction = 0.25;
 
 // Returns the rows of the backlog that rounds have applied for certain. They belong to its first record.
 Backlog CountAppliedRows(const ClusterState& state) {
@@ -185,7 +185,7 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
       required_memory_history_.front().second / (row_holders.size() + !drained_name.empty());
   const auto get_unusable_bytes = [&](const pb::NodeStatus* node) {
     return std::max(0.0, node->required_memory_bytes() - kProcessBytes - row_bytes -
-                             kOverheadShare * node->memory_limit_bytes());
+                             kOverheadFraction * node->memory_limit_bytes());
   };
   const pb::NodeStatus* fullest_node = std::ranges::min(row_holders, {}, [&](const pb::NodeStatus* node) {
     return ComputeRowMemoryLimit(node->memory_limit_bytes()) - get_unusable_bytes(node);
@@ -197,8 +197,8 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
   const auto get_headroom_bytes = [](const pb::NodeStatus* node) {
     const double limit_bytes = node->memory_limit_bytes();
     const double max_bytes =
-        ComputeRowMemoryLimit(limit_bytes) + kProcessBytes + kOverheadShare * limit_bytes;
-    return std::max(0.0, max_bytes - node->required_memory_bytes()) + kUnreportedItemShare * limit_bytes;
+        ComputeRowMemoryLimit(limit_bytes) + kProcessBytes + kOverheadFraction * limit_bytes;
+    return std::max(0.0, max_bytes - node->required_memory_bytes()) + kUnreportedItemFraction * limit_bytes;
   };
   resources.node_headroom_bytes = get_headroom_bytes(std::ranges::min(row_holders, {}, get_headroom_bytes));
   if (topology.GetPlacement().plan().groups_size() > 1 && row_holders.size() > 1) {
@@ -256,7 +256,7 @@ void Capacity::SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, do
     return counts_skew ? kScratchExcessFactor * std::max(0.0, node->spilled_bytes() - mean_bytes) : 0;
   };
   const pb::NodeStatus* fullest_node = std::ranges::min(nodes, {}, [&](const pb::NodeStatus* node) {
-    return kUsableDiskShare * node->disk_limit_bytes() - get_skew_bytes(node);
+    return kUsableDiskFraction * node->disk_limit_bytes() - get_skew_bytes(node);
   });
   resources.max_scratch_bytes = survivor_count * fullest_node->disk_limit_bytes();
   resources.skew_scratch_bytes = survivor_count * get_skew_bytes(fullest_node);
@@ -266,8 +266,9 @@ void Capacity::SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, do
     const double limit_bytes = node->disk_limit_bytes();
     const double memory_bytes =
         ComputeRowMemoryLimit(node->memory_limit_bytes()) + kProcessBytes - node->resident_bytes();
-    return std::max(0.0, memory_bytes) + std::max(0.0, kUsableDiskShare * limit_bytes - node->disk_bytes()) +
-           kUnreportedItemDiskShare * limit_bytes;
+    return std::max(0.0, memory_bytes) +
+           std::max(0.0, kUsableDiskFraction * limit_bytes - node->disk_bytes()) +
+           kUnreportedItemDiskFraction * limit_bytes;
   };
   resources.node_storage_bytes =
       std::max(1.0, get_storage_bytes(std::ranges::min(nodes, {}, get_storage_bytes)));
@@ -309,7 +310,7 @@ double Capacity::ComputeMaxBallCopies() const {
     if (ball_copies <= EstimateBallCopies()) return true;
     return rows.required_memory + reserved_bytes < resources_.usable_memory_bytes &&
            EstimatePeakDiskBytes(rows, resources_.usable_memory_bytes, resources_.disk_count,
-                                 GetCopyCount()) < kUsableDiskShare * resources_.disk_bytes;
+                                 GetCopyCount()) < kUsableDiskFraction * resources_.disk_bytes;
   };
   double ball_copies = state_.topology->GetLiveNodes().size();
   while (ball_copies > 1 && !do_copies_fit(ball_copies)) ball_copies *= 0.95;
@@ -327,40 +328,41 @@ bool Capacity::DoBallCopiesExceedMemory() const {
 double Capacity::ComputeMaxPartitionRows(double tolerance_share) const {
   // The required memory must leave this much of a small limit to the buffers and to the monitor's margin.
   constexpr double kMinFreeBytes = 31e6;
-  constexpr double kMinToleranceShare = 0.04;
+  constexpr double kMinToleranceFraction = 0.04;
   if (resources_.node_count == 0) return std::numeric_limits<double>::infinity();
   const pb::SnapshotRecord& totals = state_.head.totals();
   const double row_bytes = partition::GetIndexRowBytes(config_.space);
   const double limit_bytes = resources_.memory_limit_bytes;
-  const double room_bytes = ComputeRowMemoryLimit(limit_bytes);
-  const double tolerance_bytes = std::clamp(limit_bytes - kMinFreeBytes - kProcessBytes - room_bytes,
-                                            kMinToleranceShare * limit_bytes, kOverheadShare * limit_bytes);
+  const double available_bytes = ComputeRowMemoryLimit(limit_bytes);
+  const double tolerance_bytes =
+      std::clamp(limit_bytes - kMinFreeBytes - kProcessBytes - available_bytes,
+                 kMinToleranceFraction * limit_bytes, kOverheadFraction * limit_bytes);
   // One region gives each node this many rows, and no plan gives every node fewer.
   const double min_row_count =
       static_cast<double>(totals.item_count() + totals.removed_item_count() + totals.user_count()) /
       resources_.row_holder_count;
   const double spare_bytes =
-      room_bytes - EstimateFutureBytes({}, 1).required_memory / resources_.row_holder_count;
+      available_bytes - EstimateFutureBytes({}, 1).required_memory / resources_.row_holder_count;
   return min_row_count + (std::max(0.0, spare_bytes) + tolerance_share * tolerance_bytes) / row_bytes;
 }
 
 MemorySkew Capacity::MeasureMemorySkew() const {
-  constexpr double kMinSkewShare = 0.05;
+  constexpr double kMinSkewFraction = 0.05;
   // Writes continue during a replan that starts at this share of the capacity.
-  constexpr double kNearlyFullShare = 0.9;
+  constexpr double kNearlyFullFraction = 0.9;
   if (resources_.node_count == 0) return {};
   const Demand demand = GetMemoryDemand(resources_, {});
   const Demand disk = GetDiskDemand(resources_, {});
-  const bool is_disk_uneven = disk.skew_bytes > kMinSkewShare * disk.available_bytes;
+  const bool is_disk_uneven = disk.skew_bytes > kMinSkewFraction * disk.available_bytes;
   const bool is_disk_nearly_full =
-      disk.needed_bytes >= kNearlyFullShare * disk.available_bytes || !last_shortage_.empty();
+      disk.needed_bytes >= kNearlyFullFraction * disk.available_bytes || !last_shortage_.empty();
   return {
-      .is_uneven = resources_.skew_memory_bytes > kMinSkewShare * demand.available_bytes || is_disk_uneven,
-      .is_nearly_full = demand.needed_bytes >= kNearlyFullShare * demand.available_bytes ||
+      .is_uneven = resources_.skew_memory_bytes > kMinSkewFraction * demand.available_bytes || is_disk_uneven,
+      .is_nearly_full = demand.needed_bytes >= kNearlyFullFraction * demand.available_bytes ||
                         (is_disk_uneven && is_disk_nearly_full) ||
                         (!last_shortage_.empty() && is_last_shortage_of_memory_),
       .min_row_count =
-          kOverheadShare * resources_.memory_limit_bytes / partition::GetIndexRowBytes(config_.space)};
+          kOverheadFraction * resources_.memory_limit_bytes / partition::GetIndexRowBytes(config_.space)};
 }
 
 Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const Backlog& backlog) const {
@@ -387,7 +389,7 @@ double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Bac
   // A pending checkpoint either replaces segments or can be deleted, so it is part of the compaction's room.
   const SegmentSizes& sizes = GetSegmentSizes();
   const double compaction_bytes =
-      GetCompactionStepShare(resources.disk_count) * (sizes.compacted_bytes + growth_bytes) -
+      GetCompactionStepFraction(resources.disk_count) * (sizes.compacted_bytes + growth_bytes) -
       sizes.pending_checkpoint_bytes;
   const double scratch_growth =
       EstimatePeakScratchBytes(rows, resources.usable_memory_bytes) - resources.scratch_bytes;
@@ -408,11 +410,11 @@ double Capacity::GetChangeRecordBytes() const {
 double Capacity::ComputeChangeRecordBudget(const Backlog& backlog) const {
   if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
   const double headroom_bytes =
-      kUsableDiskShare * resources_.disk_bytes - EstimateFuturePeakDiskBytes(resources_, backlog);
+      kUsableDiskFraction * resources_.disk_bytes - EstimateFuturePeakDiskBytes(resources_, backlog);
   // The segments' headers and padding take a part of the unusable share.
   const double overhead_bytes =
       std::max(kReservedChangeRecordCount * kDiskBlockBytes,
-               0.2 * (1 - kUsableDiskShare) * resources_.disk_bytes / GetCopyCount());
+               0.2 * (1 - kUsableDiskFraction) * resources_.disk_bytes / GetCopyCount());
   return EstimateFutureBytes(backlog).change_records + overhead_bytes +
          std::max(0.0, headroom_bytes) / 2 / GetCopyCount();
 }
@@ -421,9 +423,9 @@ double Capacity::ComputeChangeRecordBudget(const Backlog& backlog) const {
 // the longest delay suffice even if every user changes.
 Duration Capacity::ComputeSnapshotDelay(double added_record_bytes, const Backlog& backlog) const {
   const double budget_bytes = ComputeChangeRecordBudget(backlog);
-  if (GetChangeRecordBytes() <= (1 - kPacedChangeShare) * budget_bytes) return {};
+  if (GetChangeRecordBytes() <= (1 - kPacedChangeFraction) * budget_bytes) return {};
   const double budget_share = std::min(added_record_bytes / budget_bytes, 1 / kReservedChangeRecordCount);
-  return std::chrono::duration_cast<Duration>(kRetentionPeriod * budget_share / kPacedChangeShare);
+  return std::chrono::duration_cast<Duration>(kRetentionPeriod * budget_share / kPacedChangeFraction);
 }
 
 bool Capacity::DoRowsExceedDisks(const Backlog& backlog) const {
@@ -432,12 +434,12 @@ bool Capacity::DoRowsExceedDisks(const Backlog& backlog) const {
                                           resources_.max_segment_bytes + resources_.scratch_bytes;
 }
 
-bool Capacity::MaySnapshotsStop(const Backlog& backlog) const {
-  if (HasRoomForRound(backlog)) return false;
+bool Capacity::MayRoundExceedDiskSpace(const Backlog& backlog) const {
+  if (HasDiskSpaceForRound(backlog)) return false;
   // While a second version of all shards fits, the usual snapshots do too.
   return failed_round_ > state_.head.round().number() ||
          (state_.FindPendingSnapshot() != nullptr && DoRowsExceedDisks(backlog) &&
-          GetUnreferencedSegmentBytes() < state_.GetShardSegmentBytes());
+          GetFreeSegmentBytesAfterGc() < state_.GetShardSegmentBytes());
 }
 
 Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backlog& backlog) const {
@@ -446,14 +448,15 @@ Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backl
   // deletes the log.
   const double used_bytes =
       std::max(resources.used_disk_bytes, resources.scratch_bytes + ComputeReferencedDiskBytes());
-  const double measured_bytes = used_bytes + backlog.byte_count * GetCopyCount() +
-                                EstimateRequiredFreeBytes(resources, backlog, kDiskReserveShare * used_bytes);
+  const double measured_bytes =
+      used_bytes + backlog.byte_count * GetCopyCount() +
+      EstimateRequiredFreeBytes(resources, backlog, kDiskReserveFraction * used_bytes);
   const Demand total{std::max(peak_bytes, measured_bytes) + resources.skew_disk_bytes,
-                     kUsableDiskShare * resources.disk_bytes, resources.skew_disk_bytes};
+                     kUsableDiskFraction * resources.disk_bytes, resources.skew_disk_bytes};
   const Demand scratch{EstimatePeakScratchBytes(EstimateFutureBytes(backlog, EstimateBallCopies()),
                                                 resources.usable_memory_bytes) +
                            resources.skew_scratch_bytes,
-                       kUsableDiskShare * resources.max_scratch_bytes, resources.skew_scratch_bytes,
+                       kUsableDiskFraction * resources.max_scratch_bytes, resources.skew_scratch_bytes,
                        /*is_for_scratch_files=*/true};
   return scratch.needed_bytes * total.available_bytes > total.needed_bytes * scratch.available_bytes ? scratch
                                                                                                      : total;
@@ -467,7 +470,7 @@ std::string Capacity::DescribeShortage(const Resources& resources, const Backlog
         "{} nodes, or raise {}",
         resource, FormatByteSize(demand.needed_bytes), FormatByteSize(demand.available_bytes),
         resources.survives_domain_loss ? "failure domain" : "node",
-        MaySnapshotsStop(backlog) ? "Add" : "Remove items or users, add", flag);
+        MayRoundExceedDiskSpace(backlog) ? "Add" : "Remove items or users, add", flag);
   };
   if (const Demand memory = GetMemoryDemand(resources, backlog); memory.IsShort()) {
     return describe_demand(
@@ -485,7 +488,7 @@ std::string Capacity::DescribeShortage(const Resources& resources, const Backlog
       "--disk-limit");
   const double change_bytes = state_.changes.segment_bytes * GetCopyCount();
   if (change_bytes > EstimateFutureBytes(backlog, 1).change_records * GetCopyCount() +
-                         (1 - kUsableDiskShare) * resources.disk_bytes) {
+                         (1 - kUsableDiskFraction) * resources.disk_bytes) {
     shortage += fmt::format(". The records of KNN.CHANGES take {}, which a longer snapshot interval reduces",
                             FormatByteSize(change_bytes));
   }
@@ -552,7 +555,7 @@ double Capacity::EstimateMemoryShareBytes(size_t node_count, double limit_bytes)
   const double hot_bytes = state_.head.totals().hot_item_count() * partition::GetIndexRowBytes(config_.space);
   return EstimateFutureBytes({}).required_memory / node_count +
          EstimateExcessShardBytes(node_count, limit_bytes, {}) +
-         std::max(0.0, hot_bytes - kOverheadShare * limit_bytes);
+         std::max(0.0, hot_bytes - kOverheadFraction * limit_bytes);
 }
 
 double Capacity::EstimateExcessShardBytes(double node_count, double limit_bytes,
@@ -560,7 +563,7 @@ double Capacity::EstimateExcessShardBytes(double node_count, double limit_bytes,
   const double copy_bytes = EstimateShardOverheadBytes(
       state_.topology->GetShardCount(), state_.head.totals().user_count() + backlog.user_count);
   // A single node has no backups.
-  return std::max(0.0, copy_bytes * std::min(1.0, 2 / node_count) - kShardOverheadShare * limit_bytes);
+  return std::max(0.0, copy_bytes * std::min(1.0, 2 / node_count) - kShardOverheadFraction * limit_bytes);
 }
 
 double Capacity::SumExcessShardBytes(const Resources& resources, const Backlog& backlog) const {
@@ -575,7 +578,7 @@ std::string Capacity::DescribeLowLimit(std::string_view name, const UsagesByName
     const double scratch_bytes =
         EstimatePeakScratchBytes(EstimateFutureBytes({}), resources_.usable_memory_bytes) /
         (resources_.node_count + 1);
-    if (scratch_bytes > kUsableDiskShare * disk_bytes) {
+    if (scratch_bytes > kUsableDiskFraction * disk_bytes) {
       return fmt::format(
           "its spilled rows may need {}, but it has {} of disk space. Free space there, or raise its "
           "--disk-limit",
@@ -649,7 +652,7 @@ void Capacity::RequireHeadroom(const Backlog& backlog) {
   throw Error(ErrorCode::kBusy, "{}", last_shortage_);
 }
 
-double Capacity::GetGroupMemoryShare(uint64_t item_count) const {
+double Capacity::GetGroupMemoryUtilization(uint64_t item_count) const {
   if (resources_.node_count == 0 || !HasSeveralRegions(*state_.topology)) return 0;
   pb::Head head;
   head.mutable_totals()->set_item_count(item_count);
@@ -657,7 +660,7 @@ double Capacity::GetGroupMemoryShare(uint64_t item_count) const {
          resources_.node_headroom_bytes;
 }
 
-double Capacity::GetGroupShare(uint64_t item_count) const {
+double Capacity::GetGroupUtilization(uint64_t item_count) const {
   if (resources_.node_count == 0 || !HasSeveralRegions(*state_.topology)) return 0;
   pb::Head head;
   head.mutable_totals()->set_item_count(item_count);
@@ -665,7 +668,7 @@ double Capacity::GetGroupShare(uint64_t item_count) const {
   // Required memory displaces cached rows. Each vector is stored once by its group and once by its shard.
   const double node_bytes = (rows.required_memory + rows.checkpoints) / state_.topology->GetMinGroupSize() +
                             rows.checkpoints / resources_.node_count;
-  return std::max(GetGroupMemoryShare(item_count), node_bytes / resources_.node_storage_bytes);
+  return std::max(GetGroupMemoryUtilization(item_count), node_bytes / resources_.node_storage_bytes);
 }
 
 uint64_t Capacity::CountUnreportedItems() const {
@@ -697,7 +700,7 @@ void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& statu
   if (!shortage.empty()) status.add_problems("the cluster is full, and has " + shortage);
   if (const std::string cause = DescribeBlockedReclamation(); !cause.empty())
     status.add_problems("the reclamation of disk space is blocked, because " + cause);
-  if (MaySnapshotsStop(backlog)) {
+  if (MayRoundExceedDiskSpace(backlog)) {
     status.add_problems(fmt::format(
         "snapshots may stop for lack of disk space: a round may need {}, but {} is free. "
         "Removals free nothing before the pending snapshots are published. Add nodes, or raise --disk-limit",
@@ -719,7 +722,7 @@ double Capacity::ComputeReferencedDiskBytes() const {
   return segment_bytes * GetCopyCount();
 }
 
-double Capacity::ComputeUnreferencedDiskBytes() const {
+double Capacity::ComputeFreeDiskBytesAfterGc() const {
   return std::max(0.0, resources_.max_segment_bytes - ComputeReferencedDiskBytes());
 }
 
@@ -727,26 +730,26 @@ double Capacity::GetFreeSegmentBytes() const {
   if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
   const double unreported_bytes = state_.segments.GetAddedBytes() - added_bytes_history_.front().second;
   return std::clamp(resources_.free_disk_bytes / GetCopyCount() - unreported_bytes, 0.0,
-                    ComputeUnreferencedDiskBytes() / GetCopyCount());
+                    ComputeFreeDiskBytesAfterGc() / GetCopyCount());
 }
 
 bool Capacity::HasUndeletedSegments() const {
-  return GetFreeSegmentBytes() * GetCopyCount() < 0.9 * ComputeUnreferencedDiskBytes();
+  return GetFreeSegmentBytes() * GetCopyCount() < 0.9 * ComputeFreeDiskBytesAfterGc();
 }
 
-bool Capacity::HasRoomForRound(const Backlog& backlog) const {
+bool Capacity::HasDiskSpaceForRound(const Backlog& backlog) const {
   return !EnsureUsage() || resources_.disk_bytes == 0 ||
          GetFreeSegmentBytes() * GetCopyCount() >= EstimateRequiredFreeBytes(resources_, backlog);
 }
 
-double Capacity::GetLogShare(const Backlog& backlog) const {
+double Capacity::GetLogUtilization(const Backlog& backlog) const {
   if (resources_.disk_bytes == 0 || !GetDiskDemand(resources_, backlog).IsShort()) return 0;
-  return backlog.byte_count * GetCopyCount() / ((1 - kUsableDiskShare) * resources_.disk_bytes);
+  return backlog.byte_count * GetCopyCount() / ((1 - kUsableDiskFraction) * resources_.disk_bytes);
 }
 
 double Capacity::GetSpareDiskBytes() const {
   if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
-  return kCompactionStartShare * resources_.disk_bytes - resources_.used_disk_bytes -
+  return kCompactionStartFraction * resources_.disk_bytes - resources_.used_disk_bytes -
          EstimateRequiredFreeBytes(resources_, {});
 }
 
@@ -754,9 +757,9 @@ bool Capacity::HasRoomForAllShards() const {
   return GetSpareDiskBytes() > state_.GetShardSegmentBytes() * GetCopyCount();
 }
 
-bool Capacity::IsDiskSpaceShort() const { return GetSpareDiskBytes() <= 0; }
+bool Capacity::IsDiskSpaceLow() const { return GetSpareDiskBytes() <= 0; }
 
-bool Capacity::IsCompactionDue() const { return IsDiskSpaceShort() && HasGarbage(); }
+bool Capacity::IsCompactionDue() const { return IsDiskSpaceLow() && HasGarbage(); }
 
 bool Capacity::HasGarbage() const {
   const double live_bytes = EstimateRowBytes(config_, state_.head).checkpoints;
@@ -764,7 +767,7 @@ bool Capacity::HasGarbage() const {
                           std::ranges::any_of(state_.checkpoints.rows, [](const auto& row) {
                             return !row.second.delta_rounds().empty();
                           });
-  return has_deltas && state_.GetShardSegmentBytes() > (1 + kMinGarbageShare) * live_bytes;
+  return has_deltas && state_.GetShardSegmentBytes() > (1 + kMinGarbageFraction) * live_bytes;
 }
 
 double Capacity::EstimateShardDiskBytes() const {
@@ -782,9 +785,10 @@ size_t Capacity::CountAllowedCheckpoints() const {
   });
   // The nodes report their usage with a delay, so one call takes only half of any space.
   const double spare_count = GetSpareDiskBytes() / 2 / shard_bytes;
-  const double count = std::max(
-      spare_count, std::ceil(GetCompactionStepShare(state_.topology->GetLiveNodes().size()) * shard_count) -
-                       pending_count);
+  const double count =
+      std::max(spare_count,
+               std::ceil(GetCompactionStepFraction(state_.topology->GetLiveNodes().size()) * shard_count) -
+                   pending_count);
   return static_cast<size_t>(
       std::clamp(count, 0.0, std::min(shard_count, resources_.free_disk_bytes / 2 / shard_bytes)));
 }

@@ -34,9 +34,9 @@ class Capacity {
   void RequireHeadroom(const Backlog& backlog);
   // Returns the memory of `item_count` further items over the room of the fullest node, if all of them belong
   // to its region. It is 0 with one region, whose items are spread evenly.
-  double GetGroupMemoryShare(uint64_t item_count) const;
+  double GetGroupMemoryUtilization(uint64_t item_count) const;
   // Returns the larger of that, and the same share for their vectors, which may spill to the node's disk.
-  double GetGroupShare(uint64_t item_count) const;
+  double GetGroupUtilization(uint64_t item_count) const;
   void RecordAppliedItems(uint64_t item_count) { applied_item_count_ += item_count; }
   // Returns how many of those the reports of the nodes may not include yet.
   uint64_t CountUnreportedItems() const;
@@ -81,18 +81,18 @@ class Capacity {
 
   // Returns whether the disks have room for the largest round that `backlog` and the next cutoff can cause,
   // and for a compaction after it.
-  bool HasRoomForRound(const Backlog& backlog) const;
+  bool HasDiskSpaceForRound(const Backlog& backlog) const;
   // Returns whether the rows alone need more than all live disks, so that no compaction can make that room.
   bool DoRowsExceedDisks(const Backlog& backlog) const;
   // Returns the size of `backlog` over the disk space that a full cluster keeps for the log of removals, or 0
   // if the cluster has headroom. A longer log would take the room of the rounds that consume it.
-  double GetLogShare(const Backlog& backlog) const;
+  double GetLogUtilization(const Backlog& backlog) const;
   // Records that `round` has failed without that room, for the status.
   void RecordFailedRound(uint64_t round) { failed_round_ = round; }
   // Returns the size of one copy of the further segments that fit on the live nodes.
   double GetFreeSegmentBytes() const;
   // Returns the same once the nodes have deleted all segments that the metadata does not refer to.
-  double GetUnreferencedSegmentBytes() const { return ComputeUnreferencedDiskBytes() / GetCopyCount(); }
+  double GetFreeSegmentBytesAfterGc() const { return ComputeFreeDiskBytesAfterGc() / GetCopyCount(); }
   // Returns whether segments that the metadata does not refer to may take a good part of that space.
   bool HasUndeletedSegments() const;
   // Returns whether the disks would stay far from their capacity with a second copy of all shards.
@@ -105,7 +105,7 @@ class Capacity {
   Duration ComputeSnapshotDelay(double added_record_bytes, const Backlog& backlog) const;
 
   // Returns whether the disks approach their capacity.
-  bool IsDiskSpaceShort() const;
+  bool IsDiskSpaceLow() const;
   // Returns whether disk space is short, and obsolete rows take up a good part of it. Only checkpoints free
   // their space.
   bool IsCompactionDue() const;
@@ -192,15 +192,15 @@ class Capacity {
   // part is at least `min_compaction_bytes`.
   double EstimateRequiredFreeBytes(const Resources& resources, const Backlog& backlog,
                                    double min_compaction_bytes = 0) const;
-  // Returns how much more the disks can hold before IsDiskSpaceShort.
+  // Returns how much more the disks can hold before IsDiskSpaceLow.
   double GetSpareDiskBytes() const;
   // Returns the free disk space by the metadata, which has no delay but lacks the undeleted segments.
-  double ComputeUnreferencedDiskBytes() const;
+  double ComputeFreeDiskBytesAfterGc() const;
   double ComputeReferencedDiskBytes() const;
 
   double EstimateFuturePeakDiskBytes(const Resources& resources, const Backlog& backlog) const;
   // Returns whether a round has failed without its room, or a pending snapshot may not fit.
-  bool MaySnapshotsStop(const Backlog& backlog) const;
+  bool MayRoundExceedDiskSpace(const Backlog& backlog) const;
 
   Demand GetMemoryDemand(const Resources& resources, const Backlog& backlog) const;
   Demand GetDiskDemand(const Resources& resources, const Backlog& backlog) const;

@@ -188,10 +188,10 @@ TEST_F(CapacityTest, ItemsOfSeveralRegionsAreChargedToTheFullestGroup) {
   nodes_[3].set_required_memory_bytes(680 * kMegabyte);
   const uint64_t item_count = CountItems(200e6 / kRowMemoryBytes, /*survivor_count=*/1);
   RecordAndDescribe();
-  EXPECT_EQ(capacity_.GetGroupMemoryShare(item_count), 0);
+  EXPECT_EQ(capacity_.GetGroupMemoryUtilization(item_count), 0);
   CreateRegionsOfTwoNodes();
   RecordAndDescribe();
-  EXPECT_NEAR(capacity_.GetGroupMemoryShare(item_count), 1, 1e-4);
+  EXPECT_NEAR(capacity_.GetGroupMemoryUtilization(item_count), 1, 1e-4);
 }
 
 TEST_F(CapacityTest, AppliedItemsAreUnreportedUntilTheWindowOfTheNodesHasPassed) {
@@ -250,10 +250,10 @@ TEST_F(CapacityTest, ItemsThatWouldSpillAreChargedToTheFullestDisk) {
   CreateRegionsOfTwoNodes();
   nodes_[3].set_disk_bytes(80 * kMegabyte);
   RecordAndDescribe();
-  EXPECT_LT(capacity_.GetGroupShare(100'000), 1);
+  EXPECT_LT(capacity_.GetGroupUtilization(100'000), 1);
   nodes_[3].set_resident_bytes(800 * kMegabyte);
   RecordAndDescribe();
-  EXPECT_GT(capacity_.GetGroupShare(100'000), 1);
+  EXPECT_GT(capacity_.GetGroupUtilization(100'000), 1);
 }
 
 TEST_F(CapacityTest, DrainCountsEarlierDrainsAndIsNeverRefusedForANodeThatIsLeavingOrDown) {
@@ -547,7 +547,7 @@ TEST_F(CapacityTest, CopiesNeedDistinctFailureDomains) {
   EXPECT_NEAR(get_headroom_megabytes("aaaaaaabc"), 3 * 95, 1);
   for (const size_t index : {7, 8}) nodes_[index].set_disk_bytes(100 * kMegabyte);
   RecordAndDescribe();
-  EXPECT_FALSE(capacity_.HasRoomForRound({}));
+  EXPECT_FALSE(capacity_.HasDiskSpaceForRound({}));
 }
 
 TEST_F(CapacityTest, UsersNeedDiskSpaceForTheirFutureLists) {

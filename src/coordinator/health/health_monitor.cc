@@ -32,7 +32,7 @@ std::vector<T> DrawSample(Runtime& runtime, std::vector<T> elements, size_t max_
 
 }  // namespace
 
-void HealthMonitor::JudgeDisks() {
+void HealthMonitor::DetectDiskFaults() {
   const Records records = ListRunningNodes();
   if (records.empty()) return;
   std::vector<const pb::NodeLoad*> loads;
@@ -54,7 +54,8 @@ void HealthMonitor::JudgeDisks() {
   }
 }
 
-void HealthMonitor::JudgeLimits(Capacity& capacity, const Backlog& backlog, bool has_unavailable_segments) {
+void HealthMonitor::DetectLowLimits(Capacity& capacity, const Backlog& backlog,
+                                    bool has_unavailable_segments) {
   if (!state_.topology) return;
   Capacity::UsagesByName usages;
   std::vector<std::string> entering_names;
@@ -99,7 +100,7 @@ void HealthMonitor::JudgeLimits(Capacity& capacity, const Backlog& backlog, bool
   for (const auto& [name, fault] : limit_faults_) membership_.QuarantineNodes({name}, fault);
 }
 
-Task<> HealthMonitor::SleepAndJudgePause(Duration duration, std::stop_token stop) {
+Task<> HealthMonitor::SleepAndDetectPause(Duration duration, std::stop_token stop) {
   Runtime& runtime = term_.GetRuntime();
   // A delay during which the process uses or awaits the CPU may come from the coordinator's own work. The
   // speed test shows whether it gets less CPU time than its peers.

@@ -34,14 +34,14 @@ class HealthMonitor {
   // Runs the speed and link tests whenever they are due, until the term ends.
   Task<> RunTests();
   // Compares the disk tests in the newest heartbeats. Call it at least once per heartbeat interval.
-  void JudgeDisks();
-  // Keeps out the members whose limits would do more harm than their loss. Call it as often as JudgeDisks,
-  // and before a new process can enter the placement.
-  void JudgeLimits(Capacity& capacity, const Backlog& backlog, bool has_unavailable_segments);
+  void DetectDiskFaults();
+  // Keeps out the members whose limits would do more harm than their loss. Call it as often as
+  // DetectDiskFaults, and before a new process can enter the placement.
+  void DetectLowLimits(Capacity& capacity, const Backlog& backlog, bool has_unavailable_segments);
   // Sleeps for `duration`, and quarantines the coordinator if it keeps waking far too late, unlike its peers.
   // A coordinator that is paused most of the time cannot rely on the other tests, because it runs them while
   // it is not paused.
-  Task<> SleepAndJudgePause(Duration duration, std::stop_token stop);
+  Task<> SleepAndDetectPause(Duration duration, std::stop_token stop);
   // Charges `calls`, which must have a link and no other explanation, to a node.
   Task<> AttributeFailedCalls(const FailedCalls& calls);
   void RecordSuccessfulRound() { failure_scores_.RecordRound(state_.topology->GetLiveNodes()); }
@@ -91,14 +91,14 @@ class HealthMonitor {
   Duration
       excess_pause_duration_{};  // How much longer the coordinator has recently been paused than it has run.
   std::string last_timing_node_name_;
-  pb::NodeLoad median_load_;  // Of the running nodes, at the last call of JudgeDisks.
+  pb::NodeLoad median_load_;  // Of the running nodes, at the last call of DetectDiskFaults.
   PacketLossMonitor packet_loss_{term_, membership_, rpc_, links_, median_load_};
   // Both maps are indexed by node name. The second has the start of each current disk fault.
   std::map<std::string, Series> series_;
   std::map<std::string, Duration> disk_fault_times_;
   std::map<std::string, Duration> small_disk_times_;   // The same for the undersized disks.
   Duration limit_suspension_end_time_{};               // Until then, no member is quarantined for its limits.
-  std::map<std::string, pb::NodeFault> limit_faults_;  // From the last call of JudgeLimits, by node name.
+  std::map<std::string, pb::NodeFault> limit_faults_;  // From the last call of DetectLowLimits, by node name.
 };
 
 }  // namespace snapknn::coordinator

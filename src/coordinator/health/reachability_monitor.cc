@@ -12,7 +12,7 @@ namespace {
 constexpr int kMinPingCount = 2;
 // If a larger share of the successful pings is slow, the coordinator's own link or CPU may be the cause of a
 // failure, and more pings must fail.
-constexpr double kMaxNormalSlowPingShare = 0.02;
+constexpr double kMaxNormalSlowPingFraction = 0.02;
 constexpr int kMinPingCountBesideSlowPings = 5;
 
 }  // namespace
@@ -66,7 +66,7 @@ Task<> ReachabilityMonitor::PingNodes() {
   });
   slow_ping_share_ = std::lerp(slow_ping_share_, slow_count / std::max<size_t>(targets.size(), 1), 0.5);
   const int min_count =
-      slow_ping_share_ > kMaxNormalSlowPingShare ? kMinPingCountBesideSlowPings : kMinPingCount;
+      slow_ping_share_ > kMaxNormalSlowPingFraction ? kMinPingCountBesideSlowPings : kMinPingCount;
   for (const pb::Member& target : targets) {
     if (histories_.at(target.incarnation()).failure_count < min_count) errors.erase(target.name());
   }

@@ -15,10 +15,10 @@ constexpr double kMinBusyBytesPerSecond = 8e6;
 // A process that gets this share of its threads cannot be kMaxPeerRatio times slower than any peer for
 // lack of CPU time. Its speed test can, because its other threads and the kernel's work for it outrank that
 // test.
-constexpr double kMinBusyCpuShare = 1.0 / kMaxPeerRatio;
+constexpr double kMinBusyCpuFraction = 1.0 / kMaxPeerRatio;
 // Heartbeats that take longer point to the link, and only a much higher share then explains a long test.
 constexpr double kMaxNormalRoundTripSeconds = 0.25;
-constexpr double kMinSaturatedCpuShare = 0.5;
+constexpr double kMinSaturatedCpuFraction = 0.5;
 
 template <typename Range, typename Getter>
 auto GetMedian(const Range& elements, Getter get_value) {
@@ -56,11 +56,11 @@ bool IsBusy(const pb::NodeLoad& load, const pb::NodeLoad& median_load) {
   // The coordinator's own heartbeats stay local, so its link shows in those of the median node.
   const bool is_link_slow =
       std::max(load.round_trip_seconds(), median_load.round_trip_seconds()) > kMaxNormalRoundTripSeconds;
-  return load.cpu_share() >= (is_link_slow ? kMinSaturatedCpuShare : kMinBusyCpuShare) ||
+  return load.cpu_share() >= (is_link_slow ? kMinSaturatedCpuFraction : kMinBusyCpuFraction) ||
          IsLinkBusy(load, median_load);
 }
 
-bool IsLoopDelayed(const pb::NodeLoad& load) { return load.loop_delay_share() > kMaxNormalLoopDelayShare; }
+bool IsLoopDelayed(const pb::NodeLoad& load) { return load.loop_delay_share() > kMaxNormalLoopDelayFraction; }
 
 std::vector<Speed> CompareSpeeds(std::span<const SpeedSample> samples, const pb::NodeLoad& median_load) {
   std::vector<Speed> speeds(samples.size(), Speed::kUnknown);

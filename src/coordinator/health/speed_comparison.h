@@ -16,7 +16,7 @@ constexpr int kMaxPeerRatio = 6;
 constexpr Duration kMaxNormalDuration = 120ms;
 // A shorter disk test is never slow.
 constexpr double kMaxNormalDiskSeconds = 1;
-constexpr double kMaxNormalLoopDelayShare = 0.1;
+constexpr double kMaxNormalLoopDelayFraction = 0.1;
 
 struct SpeedSample {
   Duration test_duration;  // Zero if the test failed before its timeout.

@@ -59,16 +59,16 @@ void Sequencer::PutRecord(Transaction& transaction, pb::LogRecord record) {
   transaction.RunAfterCommit([this, first_position] { IndexRecord(state_.log.rows.at(first_position)); });
 }
 
-double Sequencer::GetBacklogShare() const {
+double Sequencer::GetBacklogUtilization() const {
   const auto node_count = static_cast<double>(state_.topology->GetLiveNodes().size());
   return std::max({backlog_.byte_count / (node_count * term_.GetTuning().backlog_bytes_per_node),
                    static_cast<double>(backlog_.entry_count) / kMaxBacklogEntryCount,
                    static_cast<double>(backlog_.request_count) / term_.GetTuning().backlog_request_count,
-                   capacity_.GetLogShare(backlog_)});
+                   capacity_.GetLogUtilization(backlog_)});
 }
 
 bool Sequencer::AdmitsItems(const Backlog& backlog) const {
-  return capacity_.GetGroupShare(backlog.item_count + capacity_.CountUnreportedItems()) < 1;
+  return capacity_.GetGroupUtilization(backlog.item_count + capacity_.CountUnreportedItems()) < 1;
 }
 
 void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {
@@ -105,9 +105,11 @@ Task<pb::CommitBatchReply> Sequencer::SequenceBatch(pb::CommitBatchRequest reque
   // A short wait slows a fast writer down without making it send its data again.
   const bool has_items = SummarizeBatch(request).item_count() > 0;
   co_await term_.GetChangeSignal().WaitUntil(
-      [&] { return (GetBacklogShare() < 1 && (!has_items || AdmitsItems(backlog_))) || term_.IsStopped(); },
+      [&] {
+        return (GetBacklogUtilization() < 1 && (!has_items || AdmitsItems(backlog_))) || term_.IsStopped();
+      },
       term_.GetConfig().failure_timeout / 2);
-  if (GetBacklogShare() >= 1 && !term_.IsStopped()) {
+  if (GetBacklogUtilization() >= 1 && !term_.IsStopped()) {
     CountProbe("backpressure");
     throw Error(ErrorCode::kBusy, "the backlog of {} bytes in {} requests and {} batches is at its limit",
                 backlog_.byte_count, backlog_.request_count, backlog_.entry_count);

@@ -38,7 +38,7 @@ class Sequencer {
 
   const Backlog& GetBacklog() const { return backlog_; }
   // Returns the backlog as a share of the limit at which writes are refused.
-  double GetBacklogShare() const;
+  double GetBacklogUtilization() const;
   Duration GetLastWriteTime() const { return last_write_time_; }
   void RemoveFromBacklog(const pb::LogEntry& entry) {
     backlog_.CountEntry(entry, -1);

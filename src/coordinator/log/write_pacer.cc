@@ -16,7 +16,7 @@ constexpr double kSafetyFactor = 2;
 // a small round, the lag then stays below a second.
 constexpr double kMaxCutoffWorkSeconds = 0.3;
 // Items may arrive this share of an interval ahead of their recent rate without counting as a burst.
-constexpr double kBurstToleranceShare = 0.25;
+constexpr double kBurstToleranceFraction = 0.25;
 // Each round with a part of a viral burst pays for all of its users. So the round starts only when the burst
 // has not grown for kBurstIdleTimeout, or kMaxBurstDelay after its first growth.
 constexpr Duration kBurstIdleTimeout = 500ms;
@@ -153,7 +153,7 @@ pb::RowCounts WritePacer::GetRequestLimit() const { return CountRows(IsActive() 
 
 double WritePacer::CountBurstChanges() const {
   const double expected_count =
-      item_change_rate_ * (GetSecondsSinceRoundStart() + kBurstToleranceShare * GetIntervalSeconds());
+      item_change_rate_ * (GetSecondsSinceRoundStart() + kBurstToleranceFraction * GetIntervalSeconds());
   return std::max(0.0, CountItemChanges(backlog_) - expected_count);
 }
 

@@ -11,7 +11,7 @@ void ClusterClock::RecordReading(const std::string& name, int64_t unix_time_ms, 
   Reading& reading = entry->second;
   const bool continues_series = !is_first && IsRecent(reading, now);
   const std::optional<Reading> expected = continues_series ? reading : established_time_;
-  if (expected && (continues_series || has_heard_majority_) &&
+  if (expected && (continues_series || has_majority_samples_) &&
       std::abs(unix_time_ms - expected->GetLowerBoundMs(now)) > failure_timeout_ / 1ms)
     last_jump_time_ = now;
   reading = {unix_time_ms, now, continues_series ? reading.series_start_time : now,
@@ -23,7 +23,7 @@ void ClusterClock::UpdateTime(std::span<const std::string> member_names, Duratio
   const size_t majority_count = member_names.size() / 2 + 1;
   if (times.size() < majority_count) return;
   established_time_ = {GetMajorityTimeMs(member_names, now).value(), now};
-  has_heard_majority_ = true;
+  has_majority_samples_ = true;
   for (auto& [name, reading] : readings_) {
     if (!IsCurrent(reading, now)) continue;
     const int64_t time_ms = reading.GetLowerBoundMs(now);
@@ -57,7 +57,7 @@ std::optional<int64_t> ClusterClock::GetMajorityTimeMs(std::span<const std::stri
   const size_t majority_count = member_names.size() / 2 + 1;
   const int64_t established_time_ms = established_time_ ? established_time_->GetLowerBoundMs(now) : INT64_MIN;
   if (times.size() < majority_count)
-    return has_heard_majority_ ? std::optional(established_time_ms) : std::nullopt;
+    return has_majority_samples_ ? std::optional(established_time_ms) : std::nullopt;
   return std::clamp(established_time_ms, times[times.size() - majority_count], times.back());
 }
 

@@ -62,7 +62,7 @@ class ClusterClock {
   const Duration failure_timeout_;
   std::map<std::string, Reading> readings_;
   std::optional<Reading> established_time_;
-  bool has_heard_majority_ = false;
+  bool has_majority_samples_ = false;
   Duration last_jump_time_ = Duration::min();
 };
 

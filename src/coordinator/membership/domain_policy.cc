@@ -60,9 +60,9 @@ std::vector<std::string> DomainPolicy::ChooseDomains(const pb::Placement& placem
       deferred_domains.push_back(members[node].failure_domain());
     } else {
       // A new node lowers the capacity only if it brings the third domain.
-      const bool is_harmless = current_domains.size() >= 3 || current_domains.contains(domain) ||
-                               placement.members(node).is_draining();
-      deferred_domains.emplace_back(is_harmless ? std::string_view(domain) : newest_domain);
+      const bool is_change_safe = current_domains.size() >= 3 || current_domains.contains(domain) ||
+                                  placement.members(node).is_draining();
+      deferred_domains.emplace_back(is_change_safe ? std::string_view(domain) : newest_domain);
     }
   }
   if (reported_domains == deferred_domains || std::ranges::count(reports, 0, &Report::disk_limit_bytes) > 0)
@@ -79,7 +79,7 @@ std::vector<std::string> DomainPolicy::ChooseDomains(const pb::Placement& placem
                                                     node_count, placement.schema().copy_count());
   const double capacity_bytes = ComputeDiskCapacity(placement, reports, reported_domains);
   // Default limits differ slightly between equal machines.
-  if (needed_bytes < kUsableDiskShare * capacity_bytes ||
+  if (needed_bytes < kUsableDiskFraction * capacity_bytes ||
       capacity_bytes >= 0.99 * ComputeDiskCapacity(placement, reports, deferred_domains))
     return reported_domains;
   CountProbe("failure_domain_deferred");

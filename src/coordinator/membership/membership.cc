@@ -267,7 +267,7 @@ bool Membership::HasAllHeartbeatsSince(Duration time) const {
   });
 }
 
-bool Membership::HasHeardLiveNode() const {
+bool Membership::HasLiveNodeHeartbeat() const {
   return std::ranges::any_of(
       records_, [&](const auto& entry) { return entry.second.has_heartbeat && IsLive(entry.second.member); });
 }

@@ -87,7 +87,7 @@ class Membership {
   // Returns whether every live node has either sent a heartbeat since `time` or timed out.
   bool HasAllHeartbeatsSince(Duration time) const;
   // Returns whether a process of the stored placement has sent a heartbeat.
-  bool HasHeardLiveNode() const;
+  bool HasLiveNodeHeartbeat() const;
   // Returns the live nodes whose processes have timed out, left, been quarantined or been replaced.
   std::vector<rpc::NodeId> ListFailedNodes() const;
   bool HasFailedNode() const { return !ListFailedNodes().empty(); }

@@ -12,7 +12,7 @@ constexpr double kMinRowSeconds = 1e-9;
 // mean.
 constexpr double kRefillPeakRatio = 3;
 // A round has a viral burst or its takedown if hot items are more than this share of its item changes.
-constexpr double kMinHotChangeShare = 0.25;
+constexpr double kMinHotChangeFraction = 0.25;
 
 // A row costs at most proportionally more if the other side of the join has grown since the measurement.
 // After a large growth, the cost counts as unmeasured.
@@ -98,7 +98,7 @@ void CostEstimator::RecordRound(const RoundSample& sample, pb::Head& head) {
   const double row_seconds = PredictRowSeconds(head, sample);
   if (row_seconds == 0) return;
   // A burst costs time per affected user, which predicts nothing about the items that follow it.
-  if (std::abs(sample.hot_item_growth) > kMinHotChangeShare * sample.merge.computed_row_count &&
+  if (std::abs(sample.hot_item_growth) > kMinHotChangeFraction * sample.merge.computed_row_count &&
       ConvertToSeconds(sample.duration) > head.fixed_round_seconds() + row_seconds)
     return;
   UpdateFixedCost(sample, head);

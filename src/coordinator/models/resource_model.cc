@@ -56,15 +56,15 @@ double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count) {
 
 double ComputeRowMemoryLimit(double memory_limit_bytes) {
   // The rest of the limit is for the buffers of a round, the row cache, and the monitor's margin.
-  constexpr double kRequiredMemoryShare = 0.65;
-  return kRequiredMemoryShare * memory_limit_bytes - kProcessBytes;
+  constexpr double kRequiredMemoryFraction = 0.65;
+  return kRequiredMemoryFraction * memory_limit_bytes - kProcessBytes;
 }
 
 // A segment holds deltas of several shards of one primary, so it is deleted only once all of those have new
 // checkpoints. A step has room for the shards of two nodes, because shards move.
-double GetCompactionStepShare(size_t node_count) {
-  constexpr double kMinShare = 0.125;
-  return std::clamp(2.0 / node_count, kMinShare, 1.0);
+double GetCompactionStepFraction(size_t node_count) {
+  constexpr double kMinFraction = 0.125;
+  return std::clamp(2.0 / node_count, kMinFraction, 1.0);
 }
 
 double EstimatePeakScratchBytes(const RowBytes& rows, double usable_memory_bytes) {
@@ -75,8 +75,8 @@ double EstimatePeakScratchBytes(const RowBytes& rows, double usable_memory_bytes
 double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, size_t node_count,
                              double copy_count) {
   const double segment_bytes =
-      (1 + GetCompactionStepShare(node_count)) * (rows.checkpoints + rows.stored_growth) +
-      kMinGarbageShare * rows.checkpoints + rows.change_records;
+      (1 + GetCompactionStepFraction(node_count)) * (rows.checkpoints + rows.stored_growth) +
+      kMinGarbageFraction * rows.checkpoints + rows.change_records;
   return segment_bytes * copy_count + EstimatePeakScratchBytes(rows, usable_memory_bytes);
 }
 

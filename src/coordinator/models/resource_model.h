@@ -10,9 +10,9 @@ namespace snapknn::coordinator {
 // The resident set of a node without data.
 constexpr double kProcessBytes = 32e6;
 // The rest of a disk limit is for removals, and for segments that await their deletion.
-constexpr double kUsableDiskShare = 0.95;
+constexpr double kUsableDiskFraction = 0.95;
 // Obsolete rows may always amount to this share of the live ones, which bounds the rate of checkpoints.
-constexpr double kMinGarbageShare = 0.125;
+constexpr double kMinGarbageFraction = 0.125;
 // The disks keep room for the records of KNN.CHANGES of this many snapshots that change every user.
 constexpr double kReservedChangeRecordCount = 256;
 constexpr double kDiskBlockBytes = 4096;
@@ -39,7 +39,7 @@ double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count);
 double ComputeRowMemoryLimit(double memory_limit_bytes);
 
 // Returns the share of the shards whose new checkpoints exist beside the segments that they replace.
-double GetCompactionStepShare(size_t node_count);
+double GetCompactionStepFraction(size_t node_count);
 
 // Returns the size of all scratch files in the largest round. The row caches get the part of
 // `usable_memory_bytes` that is not required.

@@ -198,17 +198,17 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
 void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& placement, double row_bytes) {
   std::vector<int> nodes;
   for (const rpc::NodeId node : ListEligibleNodes(placement)) nodes.push_back(static_cast<int>(node));
-  const auto get_room_bytes = [&](int node) -> double {
+  const auto get_available_bytes = [&](int node) -> double {
     const uint64_t limit_bytes = placement.members(node).memory_limit_bytes();
     return limit_bytes == 0 ? INFINITY : std::max(1.0, ComputeRowMemoryLimit(limit_bytes));
   };
-  std::ranges::stable_sort(nodes, {}, get_room_bytes);
+  std::ranges::stable_sort(nodes, {}, get_available_bytes);
   size_t best_count = 0;
   double best_capacity_bytes = 0;
   for (size_t count = 0; count < nodes.size() && best_capacity_bytes <= row_bytes; ++count) {
     const int node = nodes[count];
     // Rows are spread evenly, so the smallest of the remaining nodes sets their capacity.
-    const double capacity_bytes = get_room_bytes(node) * (nodes.size() - count);
+    const double capacity_bytes = get_available_bytes(node) * (nodes.size() - count);
     if (capacity_bytes > best_capacity_bytes) {
       best_count = count;
       best_capacity_bytes = capacity_bytes;

@@ -20,7 +20,7 @@ constexpr double kMaxSkew = 2;
 
 // Returns the fraction of their user-item pairs that the searches and the matches have scanned, in the newest
 // snapshot and since.
-double MeasureScanShare(const ClusterState& state) {
+double MeasureScanFraction(const ClusterState& state) {
   double scanned_count = 0;
   double pair_count = 0;
   for (const pb::SnapshotRecord* record : {&state.GetPublishedSnapshot().record(), &state.head.totals()}) {
@@ -204,7 +204,7 @@ Task<> Replanner::ComputePlan(Sample sample) {
                                 .item_count = sample.item_count,
                                 .user_count = state_.head.totals().user_count(),
                                 .seed = state_.topology->GetEpoch(),
-                                .scan_share = MeasureScanShare(state_)};
+                                .scan_share = MeasureScanFraction(state_)};
   input.spare_memory_bytes = GetSpareMemoryBytes();
   input.max_ball_copies = capacity_.ComputeMaxBallCopies();
   // The other half of the tolerance is for the error of the sample.

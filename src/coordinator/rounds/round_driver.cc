@@ -9,7 +9,7 @@ namespace snapknn::coordinator {
 Task<> RoundDriver::DriveRounds() {
   background_.RecordLoadedEpoch();
   // On full disks, the orphans of a failed round may be what makes the next one fail.
-  if (retention_.AreDisksFull() && IsCollectionDue()) co_await TrimMetadata();
+  if (retention_.AreDisksFull() && IsGcDue()) co_await TrimMetadata();
   // Late snapshots may use as much time as they have just lost, before a replan or a new placement interrupts
   // the rounds again. Neither can then starve the other.
   const Duration catch_up_end_time = term_.GetTime() + (term_.GetTime() - last_decision_time_);
@@ -99,13 +99,13 @@ bool RoundDriver::IsSnapshotDue() const {
 
 Duration RoundDriver::GetNextRoundTime() const {
   constexpr Duration kDrainDelay = 1s;
-  const double backlog_share =
-      std::max(sequencer_.GetBacklogShare(), capacity_.GetGroupShare(sequencer_.GetBacklog().item_count));
+  const double backlog_share = std::max(sequencer_.GetBacklogUtilization(),
+                                        capacity_.GetGroupUtilization(sequencer_.GetBacklog().item_count));
   if (state_.FindPendingSnapshot() != nullptr || backlog_share >= 0.25) return term_.GetTime();
   const Duration paced_time = sequencer_.GetPacer().GetRoundTime();
   if (sequencer_.GetBacklog().entry_count == 0) return paced_time;
   // A user can be erased only after a round has processed its deletion.
-  const Duration deadline = backlog_start_time_ + GetCollectionInterval();
+  const Duration deadline = backlog_start_time_ + GetGcInterval();
   const bool has_cutoff = schedule_.GetNextDueTime() != Duration::max();
   return std::min(deadline, has_cutoff ? paced_time : sequencer_.GetLastWriteTime() + kDrainDelay);
 }
@@ -126,7 +126,7 @@ Task<> RoundDriver::RunRound() {
   packer_.RecordRound();
   checkpointer_.RecordRound(static_cast<double>(round.delta_bytes) - added_bytes);
   // A running checkpoint holds back the GC generation, so the generation advances first.
-  if (IsCollectionDue()) co_await TrimMetadata();
+  if (IsGcDue()) co_await TrimMetadata();
 
   // The longest idle period follows a publication, so a checkpoint that starts there delays no cutoff.
   const bool is_idle_period_next =
@@ -150,7 +150,7 @@ Task<> RoundDriver::ApplyCommit(std::vector<uint32_t> checkpoint_shards) {
     spawn_work_([this, checkpoint_shards] { return checkpointer_.StoreCheckpoints(checkpoint_shards); });
 }
 
-Duration RoundDriver::GetCollectionInterval() const {
+Duration RoundDriver::GetGcInterval() const {
   return std::min<Duration>(term_.GetTuning().collection_interval,
                             std::max<Duration>(term_.GetConfig().erase_timeout / 8, 1s));
 }
@@ -158,22 +158,22 @@ Duration RoundDriver::GetCollectionInterval() const {
 // An orphan is deleted after two generations, and it may hold the data of a deleted user, or take the last
 // free space.
 bool RoundDriver::IsGcGenerationExpired() const {
-  Duration interval = GetCollectionInterval();
+  Duration interval = GetGcInterval();
   if (retention_.AreDisksFull() || reclaimer_.IsRunning())
     interval = std::min<Duration>(interval, term_.GetConfig().failure_timeout);
-  return term_.GetTime() - last_collection_time_ >= interval;
+  return term_.GetTime() - last_gc_time_ >= interval;
 }
 
 // The GC generation advances only while nothing writes segments, so that no slow writer loses them.
-bool RoundDriver::IsCollectionDue() const {
+bool RoundDriver::IsGcDue() const {
   return IsGcGenerationExpired() && !checkpointer_.IsStoring() && !packer_.IsPacking();
 }
 
 // Only a trim advances the retained round after a pin has ended. It must not wait for a batch of compactions,
 // because each of those rewrites every snapshot since that round.
 bool RoundDriver::IsTrimDue() const {
-  return IsCollectionDue() || trimmed_compaction_count_ < checkpointer_.GetCompactionCount() ||
-         term_.GetTime() - last_trim_time_ >= GetCollectionInterval();
+  return IsGcDue() || trimmed_compaction_count_ < checkpointer_.GetCompactionCount() ||
+         term_.GetTime() - last_trim_time_ >= GetGcInterval();
 }
 
 // Runs and checkpoints may overlap. Without the first test, they could hold back the GC generation forever.
@@ -191,9 +191,9 @@ Task<> RoundDriver::TrimMetadata() {
         cost_estimator_.RecordRound(*std::exchange(round_sample_, std::nullopt), transaction.head);
       is_complete = retention_.TrimDeltas(transaction);
       ChangeLog(state_).TrimChanges(transaction);
-      if (!IsCollectionDue()) return;
+      if (!IsGcDue()) return;
       transaction.head.set_gc_generation(transaction.head.gc_generation() + 1);
-      last_collection_time_ = term_.GetTime();
+      last_gc_time_ = term_.GetTime();
     });
   }
   last_trim_time_ = term_.GetTime();

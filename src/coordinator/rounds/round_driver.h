@@ -2,11 +2,11 @@
 #pragma once
 
 #include "coordinator/capacity/change_record_budget.h"
-#include "coordinator/rounds/recovery.h"
+#include "coordinator/rounds/epoch_starter.h"
 #include "coordinator/rounds/round.h"
 #include "coordinator/segments/delta_packer.h"
-#include "coordinator/segments/erasure.h"
-#include "coordinator/segments/retention.h"
+#include "coordinator/segments/erasure_scheduler.h"
+#include "coordinator/segments/retention_policy.h"
 #include "coordinator/segments/space_reclaimer.h"
 
 namespace snapknn::coordinator {
@@ -18,9 +18,9 @@ class RoundDriver {
 
   RoundDriver(Term& term, const ClusterState& state, PhaseTracker& phases, StepCaller& steps,
               Sequencer& sequencer, const SnapshotSchedule& schedule, const Capacity& capacity,
-              Retention& retention, BackgroundWork& background, Checkpointer& checkpointer,
-              DeltaPacker& packer, Erasure& erasure, SpaceReclaimer& reclaimer, Replanner& replanner,
-              Recovery& recovery, RoundRunner& rounds, WorkSpawner spawn_work)
+              RetentionPolicy& retention, BackgroundWork& background, Checkpointer& checkpointer,
+              DeltaPacker& packer, ErasureScheduler& erasure, SpaceReclaimer& reclaimer, Replanner& replanner,
+              EpochStarter& recovery, RoundRunner& rounds, WorkSpawner spawn_work)
       : term_(term),
         state_(state),
         phases_(phases),
@@ -49,9 +49,9 @@ class RoundDriver {
   Task<> RunRound();
   // Tells the nodes of the commit, and has the primaries of `checkpoint_shards` take checkpoints.
   Task<> ApplyCommit(std::vector<uint32_t> checkpoint_shards);
-  Duration GetCollectionInterval() const;
+  Duration GetGcInterval() const;
   bool IsGcGenerationExpired() const;
-  bool IsCollectionDue() const;
+  bool IsGcDue() const;
   bool IsTrimDue() const;
   void StartDeltaRuns();
   Task<> TrimMetadata();
@@ -63,14 +63,14 @@ class RoundDriver {
   Sequencer& sequencer_;
   const SnapshotSchedule& schedule_;
   const Capacity& capacity_;
-  Retention& retention_;
+  RetentionPolicy& retention_;
   BackgroundWork& background_;
   Checkpointer& checkpointer_;
   DeltaPacker& packer_;
-  Erasure& erasure_;
+  ErasureScheduler& erasure_;
   SpaceReclaimer& reclaimer_;
   Replanner& replanner_;
-  Recovery& recovery_;
+  EpochStarter& recovery_;
   RoundRunner& rounds_;
   const WorkSpawner spawn_work_;
   Duration backlog_start_time_{};  // When the last round started, or the backlog was last seen empty.
@@ -79,9 +79,9 @@ class RoundDriver {
   Duration last_decision_time_ = term_.GetTime() - term_.GetConfig().failure_timeout;
   // A term's first collection is due after at most one failure timeout. Otherwise a series of terms that are
   // shorter than the collection interval would keep expired pins and orphans, and thus deleted users.
-  Duration last_collection_time_ =
-      term_.GetTime() - std::max<Duration>(GetCollectionInterval() - term_.GetConfig().failure_timeout, 0s);
-  Duration last_trim_time_ = last_collection_time_;
+  Duration last_gc_time_ =
+      term_.GetTime() - std::max<Duration>(GetGcInterval() - term_.GetConfig().failure_timeout, 0s);
+  Duration last_trim_time_ = last_gc_time_;
   uint64_t trimmed_compaction_count_ = 0;  // Checkpointer::GetCompactionCount at the last TrimMetadata.
   Duration next_snapshot_time_{};          // Until then, no round starts for a pending snapshot.
   ChangeRecordBudget change_record_budget_{state_, term_.GetTuning().change_record_memory_bytes};

@@ -50,7 +50,7 @@ class SegmentRepair {
   bool IsRestoringCopies(rpc::NodeId node) const { return nodes_with_lost_copies_.contains(node); }
   // Takes IsRestoringCopies over from the previous coordinator, with the first heartbeat of a live process.
   void InheritRestoration(rpc::NodeId node, bool is_restoring_copies) {
-    if (heard_nodes_.insert(node).second && is_restoring_copies) nodes_with_lost_copies_.insert(node);
+    if (reporting_nodes_.insert(node).second && is_restoring_copies) nodes_with_lost_copies_.insert(node);
   }
   // Returns the number of segments for which the last pass found no disk with room for a missing copy.
   uint64_t GetBlockedSegmentCount() const { return blocked_segment_count_; }
@@ -124,7 +124,7 @@ class SegmentRepair {
   // These nodes were live in the previous term, and have given no inventory in this one.
   std::set<rpc::NodeId> unknown_holders_;
   std::set<rpc::NodeId> nodes_with_lost_copies_;
-  std::set<rpc::NodeId> heard_nodes_;
+  std::set<rpc::NodeId> reporting_nodes_;
   uint64_t last_request_number_ = 0;
   uint64_t blocked_segment_count_ = 0;
   std::vector<rpc::NodeId> full_nodes_;

@@ -12,12 +12,12 @@ double SpaceReclaimer::GetPendingCheckpointBytes() const {
 }
 
 double SpaceReclaimer::GetAvailableBytes() const {
-  return capacity_.GetUnreferencedSegmentBytes() + GetPendingCheckpointBytes();
+  return capacity_.GetFreeSegmentBytesAfterGc() + GetPendingCheckpointBytes();
 }
 
 bool SpaceReclaimer::TryStartPass() {
   // A pass is repeated once the rounds have taken a quarter of the space that the previous one left.
-  constexpr double kRepeatShare = 0.75;
+  constexpr double kRepeatFraction = 0.75;
   const uint64_t round = state_.head.round().number() + 1;
   const bool is_retry = std::exchange(started_round_, round) == round;
   if (HasRoom()) {
@@ -27,16 +27,16 @@ bool SpaceReclaimer::TryStartPass() {
   if (is_retry) capacity_.RecordFailedRound(round);
   const bool do_rows_exceed_disks = capacity_.DoRowsExceedDisks(backlog_);
   if (!exhausted_bytes_ && failed_pass_count_ == 0 && do_rows_exceed_disks) {
-    exhausted_bytes_ = capacity_.GetUnreferencedSegmentBytes() + state_.GetShardSegmentBytes() -
+    exhausted_bytes_ = capacity_.GetFreeSegmentBytesAfterGc() + state_.GetShardSegmentBytes() -
                        EstimateRowBytes(term_.GetConfig(), state_.head).checkpoints;
   }
   if (exhausted_bytes_ && !is_retry) {
     const double available_bytes = GetAvailableBytes();
     exhausted_bytes_ = std::max(*exhausted_bytes_, available_bytes);
-    if (available_bytes >= kRepeatShare * *exhausted_bytes_) return false;
+    if (available_bytes >= kRepeatFraction * *exhausted_bytes_) return false;
     // Such a pass only preserves the room of later compactions, so it can wait while twice that is free.
     const double min_free_share =
-        std::max(1.0, 2 * GetCompactionStepShare(state_.topology->GetLiveNodes().size()));
+        std::max(1.0, 2 * GetCompactionStepFraction(state_.topology->GetLiveNodes().size()));
     const double shard_bytes = state_.GetShardSegmentBytes() - GetPendingCheckpointBytes();
     if (do_rows_exceed_disks && available_bytes >= min_free_share * shard_bytes) return false;
   }
@@ -48,9 +48,9 @@ bool SpaceReclaimer::TryStartPass() {
 
 uint64_t SpaceReclaimer::GetSearchLimit() const {
   if (!exhausted_bytes_) return UINT64_MAX;
-  constexpr double kFreeSpaceShare = 0.125;
+  constexpr double kFreeSpaceFraction = 0.125;
   const double list_bytes = sizeof(Neighbor) * GetListLength(term_.GetConfig());
-  return 1 + kFreeSpaceShare * capacity_.GetFreeSegmentBytes() / list_bytes /
+  return 1 + kFreeSpaceFraction * capacity_.GetFreeSegmentBytes() / list_bytes /
                  state_.topology->GetLiveNodes().size();
 }
 
@@ -105,7 +105,7 @@ Task<> SpaceReclaimer::ReclaimSpace() {
     } else if (!checkpointer_.PlanReclamation(capacity_.GetFreeSegmentBytes() + GetPendingCheckpointBytes())
                     .empty()) {
       CountProbe("pending_checkpoints_deleted");
-      co_await CommitDeletions(std::bind_front(&Retention::DeletePendingCheckpoints, &retention_));
+      co_await CommitDeletions(std::bind_front(&RetentionPolicy::DeletePendingCheckpoints, &retention_));
       has_awaited_deletions = false;
     } else {
       co_return;

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "coordinator/segments/checkpointer.h"
-#include "coordinator/segments/retention.h"
+#include "coordinator/segments/retention_policy.h"
 
 namespace snapknn::coordinator {
 
@@ -12,7 +12,7 @@ class SpaceReclaimer {
  public:
   // `backlog` is the sequencer's. All arguments must outlive this object.
   SpaceReclaimer(Term& term, const ClusterState& state, const Backlog& backlog, Capacity& capacity,
-                 Retention& retention, Checkpointer& checkpointer, BackgroundWork& work)
+                 RetentionPolicy& retention, Checkpointer& checkpointer, BackgroundWork& work)
       : term_(term),
         state_(state),
         backlog_(backlog),
@@ -33,7 +33,7 @@ class SpaceReclaimer {
   uint64_t GetSearchLimit() const;
 
  private:
-  bool HasRoom() const { return capacity_.HasRoomForRound(backlog_); }
+  bool HasRoom() const { return capacity_.HasDiskSpaceForRound(backlog_); }
   double GetPendingCheckpointBytes() const;
   // Returns the free space by the metadata, including that of pending checkpoints. The nodes' reports would
   // add a dip for each batch of checkpoints, whose obsolete segments are deleted without a pass.
@@ -46,7 +46,7 @@ class SpaceReclaimer {
   const ClusterState& state_;
   const Backlog& backlog_;
   Capacity& capacity_;
-  Retention& retention_;
+  RetentionPolicy& retention_;
   Checkpointer& checkpointer_;
   BackgroundWork& work_;
   bool is_running_ = false;

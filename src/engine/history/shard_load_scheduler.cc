@@ -24,8 +24,9 @@ size_t GetConcurrency(const Tuning& tuning, size_t thread_count) {
 
 }  // namespace
 
-ShardLoads::ShardLoads(Runtime& runtime, segments::SegmentClient& segments, ManifestFetcher fetch_manifest,
-                       row_store::RowCache& row_cache, const ClusterConfig& config, const Tuning& tuning)
+ShardLoadScheduler::ShardLoadScheduler(Runtime& runtime, segments::SegmentClient& segments,
+                                       ManifestFetcher fetch_manifest, row_store::RowCache& row_cache,
+                                       const ClusterConfig& config, const Tuning& tuning)
     : runtime_(runtime),
       segments_(segments),
       fetch_manifest_(std::move(fetch_manifest)),
@@ -34,13 +35,13 @@ ShardLoads::ShardLoads(Runtime& runtime, segments::SegmentClient& segments, Mani
       tuning_(tuning),
       changed_(runtime) {}
 
-void ShardLoads::DiscardShard(Shard shard) {
+void ShardLoadScheduler::DiscardShard(Shard shard) {
   if (!shard.users && !shard.IsPrimary()) return;
   runtime_.StartJob(
       Pool::kBackground, [shard = std::make_shared<Shard>(std::move(shard))] { *shard = {}; }, [] {});
 }
 
-void ShardLoads::RestartLoad(Load& load) {
+void ShardLoadScheduler::RestartLoad(Load& load) {
   DiscardShard(std::exchange(load.shard, {load.index}));
   if (load.parts.has_users) {
     load.shard.CreateUsers(row_cache_, config_, 0);
@@ -51,14 +52,15 @@ void ShardLoads::RestartLoad(Load& load) {
   load.is_loaded = load.has_reverse_table = false;
 }
 
-std::shared_ptr<ShardLoads::Load> ShardLoads::FindOrAddLoad(uint32_t shard, ShardParts parts) {
+std::shared_ptr<ShardLoadScheduler::Load> ShardLoadScheduler::FindOrAddLoad(uint32_t shard,
+                                                                            ShardParts parts) {
   std::shared_ptr<Load>& load = loads_[shard];
   if (!load) RestartLoad(*(load = std::make_shared<Load>(Load{shard, parts})));
   SNAPKNN_CHECK(load->parts.Includes(parts));
   return load;
 }
 
-void ShardLoads::RetainLoads(const MissingParts& parts) {
+void ShardLoadScheduler::RetainLoads(const MissingParts& parts) {
   std::erase_if(loads_, [&](const auto& entry) {
     Load& load = *entry.second;
     if (parts.contains(load.index) && load.parts.Includes(parts.at(load.index))) return false;
@@ -70,14 +72,14 @@ void ShardLoads::RetainLoads(const MissingParts& parts) {
   changed_.NotifyAll();
 }
 
-Task<> ShardLoads::RunLoadJob(Load& load, const ShardLoader& loader, std::function<void()> job) {
+Task<> ShardLoadScheduler::RunLoadJob(Load& load, const ShardLoader& loader, std::function<void()> job) {
   const std::optional<Error> error = co_await CatchError(RunJob(runtime_, loader.pool, std::move(job)));
   if (!error) co_return;
   RestartLoad(load);
   throw Error(*error);
 }
 
-Task<> ShardLoads::ApplyManifest(Load& load, ShardLoader loader) {
+Task<> ShardLoadScheduler::ApplyManifest(Load& load, ShardLoader loader) {
   loader.read_byte_count = &read_byte_count_;
   if (!load.manifest || load.manifest->entries().empty()) {
     pb::ManifestRequest request;
@@ -115,14 +117,14 @@ Task<> ShardLoads::ApplyManifest(Load& load, ShardLoader loader) {
   throw Error(*error);
 }
 
-Task<> ShardLoads::BuildReverseTable(Load& load, const ShardLoader& loader) {
+Task<> ShardLoadScheduler::BuildReverseTable(Load& load, const ShardLoader& loader) {
   if (!load.parts.Includes({true, true}) || std::exchange(load.has_reverse_table, true)) co_return;
   ParallelRunner serial_runner;
   ParallelRunner& runner = loader.pool == Pool::kCompute ? runtime_.GetParallelRunner() : serial_runner;
   co_await RunLoadJob(load, loader, [&] { load.shard.users->BuildReverseTable(runner); });
 }
 
-Task<> ShardLoads::FinishLoad(Load& load, uint64_t round, const ShardLoader& loader) {
+Task<> ShardLoadScheduler::FinishLoad(Load& load, uint64_t round, const ShardLoader& loader) {
   if (load.manifest) CountProbe(load.is_loaded ? "loaded_shard_switched_in" : "shard_load_resumed");
   load.background_stop.request_stop();
   changed_.NotifyAll();
@@ -135,8 +137,8 @@ Task<> ShardLoads::FinishLoad(Load& load, uint64_t round, const ShardLoader& loa
   CountProbe("shard_loaded");
 }
 
-Task<> ShardLoads::LoadInForeground(const MissingParts& parts, uint64_t round, std::stop_token stop,
-                                    std::function<void(Shard)> install) {
+Task<> ShardLoadScheduler::LoadInForeground(const MissingParts& parts, uint64_t round, std::stop_token stop,
+                                            std::function<void(Shard)> install) {
   std::vector<std::shared_ptr<Load>> loads;
   for (const auto& [shard, shard_parts] : parts) loads.push_back(FindOrAddLoad(shard, shard_parts));
   if (loads.empty()) co_return;
@@ -161,19 +163,19 @@ Task<> ShardLoads::LoadInForeground(const MissingParts& parts, uint64_t round, s
   if (failure) throw Error(*failure);
 }
 
-void ShardLoads::LoadInBackground(uint32_t shard, ShardParts parts) {
+void ShardLoadScheduler::LoadInBackground(uint32_t shard, ShardParts parts) {
   const std::shared_ptr<Load> load = FindOrAddLoad(shard, parts);
   if (std::exchange(load->is_running, true)) return;
   load->background_stop = {};
   SpawnTask(runtime_, [this, load] { return RunBackgroundLoad(load); });
 }
 
-void ShardLoads::FollowRound(uint64_t round) {
+void ShardLoadScheduler::FollowRound(uint64_t round) {
   committed_round_ = round;
   changed_.NotifyAll();
 }
 
-Task<> ShardLoads::RunBackgroundLoad(std::shared_ptr<Load> load) {
+Task<> ShardLoadScheduler::RunBackgroundLoad(std::shared_ptr<Load> load) {
   const std::stop_token stop = load->background_stop.get_token();
   const ShardLoader loader{.runtime = runtime_,
                            .client = segments_,
@@ -222,7 +224,7 @@ Task<> ShardLoads::RunBackgroundLoad(std::shared_ptr<Load> load) {
   changed_.NotifyAll();
 }
 
-std::vector<uint32_t> ShardLoads::ListLoadedShards() const {
+std::vector<uint32_t> ShardLoadScheduler::ListLoadedShards() const {
   std::vector<uint32_t> shards;
   for (const auto& [shard, load] : loads_) {
     if (load->is_loaded || load->replacement_count >= kMaxReplacementCount) shards.push_back(shard);

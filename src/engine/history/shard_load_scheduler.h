@@ -22,12 +22,12 @@ using MissingParts = std::map<uint32_t, ShardParts>;
 // A load has a private copy, which no round reads or changes. A background load runs beside the rounds, and
 // then follows them through their durable deltas. It outlasts epochs, and the epoch that needs its copy
 // applies only the deltas that remain. The methods run on the event loop.
-class ShardLoads {
+class ShardLoadScheduler {
  public:
   using ManifestFetcher = std::function<Task<pb::RecoveryManifest>(pb::ManifestRequest, std::stop_token)>;
 
-  ShardLoads(Runtime& runtime, segments::SegmentClient& segments, ManifestFetcher fetch_manifest,
-             row_store::RowCache& row_cache, const ClusterConfig& config, const Tuning& tuning);
+  ShardLoadScheduler(Runtime& runtime, segments::SegmentClient& segments, ManifestFetcher fetch_manifest,
+                     row_store::RowCache& row_cache, const ClusterConfig& config, const Tuning& tuning);
 
   // Loads `parts` as of `round`, which must be the newest committed one, on all compute threads. Passes each
   // copy to `install` once it is complete; it may have further parts. A shard whose data is unavailable does

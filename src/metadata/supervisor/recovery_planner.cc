@@ -18,7 +18,7 @@ void RecoveryPlanner::RemoveUnresponsiveMembers(ClusterView& waiting, Duration n
 
 uint64_t RecoveryPlanner::ProposeTerm(const ClusterView& waiting) {
   const uint64_t stored_term = GetHighestTerm(waiting);
-  const uint64_t rival_term = tally_ ? tally_->GetRivalTerm() : 0;
+  const uint64_t rival_term = tally_ ? tally_->GetConflictingTerm() : 0;
   if (term_ < stored_term || term_ <= rival_term) {
     term_ = ChooseRecoveryTerm(std::max(stored_term, rival_term), self_);
     tally_.reset();

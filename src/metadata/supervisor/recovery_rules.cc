@@ -105,7 +105,7 @@ std::optional<std::string> FindForeignHistory(const ClusterView& waiting) {
 }
 
 // Members whose keys differ need the replicas of all others to find a majority.
-std::optional<std::string> FindOpenDispute(const ClusterView& waiting) {
+std::optional<std::string> FindUnresolvedMismatch(const ClusterView& waiting) {
   for (const MemberState& state : waiting.states) {
     const MemberState* opponent = nullptr;
     bool has_third_replica = false;
@@ -218,7 +218,7 @@ std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting) {
                        waiting.member_count);
   }
   if (std::optional<std::string> obstacle = FindForeignHistory(waiting)) return obstacle;
-  if (std::optional<std::string> obstacle = FindOpenDispute(waiting)) return obstacle;
+  if (std::optional<std::string> obstacle = FindUnresolvedMismatch(waiting)) return obstacle;
   const LogPosition& source_position = ChooseSource(waiting).disk().position();
   size_t corrupt_count = 0;
   size_t empty_count = 0;
@@ -340,7 +340,7 @@ void AddRecoveryEvidence(VerificationResult& result, const ClusterView& view, co
   }
 }
 
-ReplicaVerdict JudgeReplica(const VerificationResult& result, size_t member_count, bool is_learner) {
+ReplicaVerdict ClassifyReplica(const VerificationResult& result, size_t member_count, bool is_learner) {
   const ClusterView view{.member_count = member_count};
   if (!result.damage.empty()) return ReplicaVerdict::kCorrupt;
   if (view.IsMajority(result.equal_peers.size() + (is_learner ? 0 : 1)) && HasIndependentPlurality(result))

@@ -121,6 +121,6 @@ enum class ReplicaVerdict : uint8_t {
 };
 // A learner is only a copy of the leader, so it does not count itself. The copies of one database never
 // outvote another database before they have served.
-ReplicaVerdict JudgeReplica(const VerificationResult& result, size_t member_count, bool is_learner);
+ReplicaVerdict ClassifyReplica(const VerificationResult& result, size_t member_count, bool is_learner);
 
 }  // namespace snapknn::metadata

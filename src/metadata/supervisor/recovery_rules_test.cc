@@ -158,14 +158,15 @@ TEST(RecoveryRulesTest, OnlyAMajorityVerifiesOrRefutesAReplica) {
   serving.set_phase(MemberState::SERVING);
   MemberState starting;
   starting.set_phase(MemberState::STARTING);
-  EXPECT_EQ(JudgeReplica({}, 1, false), ReplicaVerdict::kVerified);
-  EXPECT_EQ(JudgeReplica({}, 3, false), ReplicaVerdict::kUnconfirmed);
-  EXPECT_EQ(JudgeReplica({.damage = "damage", .equal_peers = {serving}}, 3, false), ReplicaVerdict::kCorrupt);
+  EXPECT_EQ(ClassifyReplica({}, 1, false), ReplicaVerdict::kVerified);
+  EXPECT_EQ(ClassifyReplica({}, 3, false), ReplicaVerdict::kUnconfirmed);
+  EXPECT_EQ(ClassifyReplica({.damage = "damage", .equal_peers = {serving}}, 3, false),
+            ReplicaVerdict::kCorrupt);
   const VerificationResult split{.equal_peers = {serving}, .differing_peers = {serving}};
-  EXPECT_EQ(JudgeReplica(split, 3, false), ReplicaVerdict::kVerified);
-  EXPECT_EQ(JudgeReplica(split, 3, true), ReplicaVerdict::kDisputed);
-  EXPECT_EQ(JudgeReplica({.differing_peers = {serving, starting}}, 3, false), ReplicaVerdict::kDisputed);
-  EXPECT_EQ(JudgeReplica({.differing_peers = {serving, serving}}, 3, false), ReplicaVerdict::kDiverged);
+  EXPECT_EQ(ClassifyReplica(split, 3, false), ReplicaVerdict::kVerified);
+  EXPECT_EQ(ClassifyReplica(split, 3, true), ReplicaVerdict::kDisputed);
+  EXPECT_EQ(ClassifyReplica({.differing_peers = {serving, starting}}, 3, false), ReplicaVerdict::kDisputed);
+  EXPECT_EQ(ClassifyReplica({.differing_peers = {serving, serving}}, 3, false), ReplicaVerdict::kDiverged);
 }
 
 TEST(RecoveryRulesTest, CopiesOfADatabaseDoNotOutvoteAnotherOne) {
@@ -183,7 +184,7 @@ TEST(RecoveryRulesTest, CopiesOfADatabaseDoNotOutvoteAnotherOne) {
   const auto judge_source = [&](std::vector<MemberState> differing_peers, bool awaits_pending_peers) {
     VerificationResult result{.equal_peers = {view.states[1]}, .differing_peers = std::move(differing_peers)};
     AddRecoveryEvidence(result, view, source, awaits_pending_peers);
-    return JudgeReplica(result, 3, false);
+    return ClassifyReplica(result, 3, false);
   };
   EXPECT_EQ(judge_source({other}, false), ReplicaVerdict::kDisputed);
   EXPECT_EQ(judge_source({}, true), ReplicaVerdict::kUnconfirmed);

@@ -504,7 +504,7 @@ class Supervisor {
     next_verification_time_ =
         runtime_.GetMonotonicTime() +
         std::max(kMinVerificationInterval, kVerificationPauseFactor * result.read_duration);
-    co_return ApplyVerdict(JudgeReplica(result, view.member_count, is_learner), result);
+    co_return ApplyVerdict(ClassifyReplica(result, view.member_count, is_learner), result);
   }
 
   bool ApplyVerdict(ReplicaVerdict verdict, const VerificationResult& result) {

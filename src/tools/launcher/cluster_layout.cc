@@ -182,9 +182,9 @@ std::vector<std::string> CreateProcessArguments(const ClusterFile& cluster, cons
   if (is_secure) add_flag("--credentials-file", (tls_directory / kCredentialsFileName).string());
   for (const auto& [flag, value] : cluster.settings) add_flag(flag, value);
   if (!cluster.settings.contains(kMemoryLimitFlag))
-    add_flag(kMemoryLimitFlag, FormatLimit(GetMemoryShare(cluster)));
+    add_flag(kMemoryLimitFlag, FormatLimit(GetMemoryUtilization(cluster)));
   if (!cluster.settings.contains(kDiskLimitFlag))
-    add_flag(kDiskLimitFlag, FormatLimit(GetDiskShare(cluster, entry)));
+    add_flag(kDiskLimitFlag, FormatLimit(GetDiskUtilization(cluster, entry)));
   return arguments;
 }
 

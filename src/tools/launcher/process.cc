@@ -27,7 +27,7 @@ constexpr Duration kKillTimeout = 60s;
 struct ProcessStatus {
   char state;
   pid_t group_id;
-  bool is_dying;
+  bool is_exiting;
   bool has_exited;  // All threads are gone, and with them the sockets and locks.
   std::string start_id;
 };
@@ -50,7 +50,7 @@ std::optional<ProcessStatus> ReadProcessStatus(pid_t pid) {
   const bool has_pending_kill = (std::stoull(get_field(31)) >> (SIGKILL - 1) & 1) != 0;
   return ProcessStatus{.state = state,
                        .group_id = std::stoi(get_field(5)),
-                       .is_dying = has_pending_kill || (std::stoull(get_field(9)) & kExitingFlag) != 0,
+                       .is_exiting = has_pending_kill || (std::stoull(get_field(9)) & kExitingFlag) != 0,
                        .has_exited = (state == 'Z' || state == 'X') && std::stoi(get_field(20)) <= 1,
                        .start_id = kBootId + "/" + get_field(22)};
 }
@@ -118,7 +118,7 @@ ProcessId SpawnProcess(std::vector<std::string> arguments, const std::filesystem
 
 ProcessState GetProcessState(const ProcessId& id) {
   const std::optional<ProcessStatus> status = FindProcess(id);
-  if (!status || status->is_dying || status->has_exited) return ProcessState::kExited;
+  if (!status || status->is_exiting || status->has_exited) return ProcessState::kExited;
   return status->state == 'T' ? ProcessState::kPaused : ProcessState::kRunning;
 }
 

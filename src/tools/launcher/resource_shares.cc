@@ -22,12 +22,12 @@ fs::path GetExistingDirectory(const ProcessEntry& node) {
 
 }  // namespace
 
-uint64_t GetMemoryShare(const ClusterFile& cluster) {
+uint64_t GetMemoryUtilization(const ClusterFile& cluster) {
   return std::max<uint64_t>(kMinMemoryLimitBytes,
                             kShareOfNodes * GetUsableMemoryBytes() / cluster.node_count);
 }
 
-uint64_t GetDiskShare(const ClusterFile& cluster, const ProcessEntry& node) {
+uint64_t GetDiskUtilization(const ClusterFile& cluster, const ProcessEntry& node) {
   const fs::path directory = GetExistingDirectory(node);
   const dev_t device = GetDevice(directory);
   const auto node_count = std::ranges::count_if(cluster.processes, [&](const ProcessEntry& entry) {

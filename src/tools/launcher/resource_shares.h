@@ -5,10 +5,10 @@
 
 namespace snapknn::launcher {
 
-uint64_t GetMemoryShare(const ClusterFile& cluster);
+uint64_t GetMemoryUtilization(const ClusterFile& cluster);
 
 // Returns the size of the node's files, plus an equal share of the free space among the nodes that use the
 // same file system.
-uint64_t GetDiskShare(const ClusterFile& cluster, const ProcessEntry& node);
+uint64_t GetDiskUtilization(const ClusterFile& cluster, const ProcessEntry& node);
 
 }  // namespace snapknn::launcher

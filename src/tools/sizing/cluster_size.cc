@@ -13,7 +13,7 @@ constexpr uint32_t kCopyCount = 3;
 constexpr uint32_t kMaxMachineCount = 4096;
 // The rest of the busiest machine's CPU time is for storms, for serial sections and for errors of the
 // estimate.
-constexpr double kMaxCpuShare = 0.7;
+constexpr double kMaxCpuFraction = 0.7;
 
 // The core-seconds outside the joins, for 64 components. journal/design/sizing.md has the measurements.
 constexpr double kSecondsPerInsert = 15e-6;  // With the removal of one item.
@@ -55,7 +55,7 @@ ClusterSize ComputeResources(const ClusterConfig& config, const TargetLoad& targ
   size.usable_memory_bytes = (machine_count - 1) * coordinator::ComputeRowMemoryLimit(machine.memory_bytes);
   // The disks of the survivors must hold everything.
   const double disk_share =
-      coordinator::kUsableDiskShare * std::max(machine_count - 1, kCopyCount) / machine_count;
+      coordinator::kUsableDiskFraction * std::max(machine_count - 1, kCopyCount) / machine_count;
   size.disk_bytes =
       coordinator::EstimatePeakDiskBytes(rows, size.usable_memory_bytes, machine_count, kCopyCount) /
       disk_share;
@@ -75,7 +75,7 @@ std::optional<ClusterSize> ComputeClusterSize(const ClusterConfig& config, const
         size.snapshot_core_seconds + (join.cpu_skew - 1) * join.snapshot_core_seconds;
     if (size.required_memory_bytes - machine_count * coordinator::kProcessBytes > size.usable_memory_bytes) {
       limiting_resource = "memory";
-    } else if (skewed_core_seconds > kMaxCpuShare * machine.core_count * survivor_count *
+    } else if (skewed_core_seconds > kMaxCpuFraction * machine.core_count * survivor_count *
                                          ConvertToSeconds(config.snapshot_interval)) {
       limiting_resource = "cpu";
     } else {

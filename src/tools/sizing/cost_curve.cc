@@ -9,14 +9,14 @@ namespace snapknn::sizing {
 CostCurve FitCostCurve(double fixed_cost, std::span<const CostPoint> points) {
   constexpr size_t kFittedPointCount = 3;
   // A smaller scan, as a share of the fixed cost, cannot be separated from the noise of the measurements.
-  constexpr double kMinScanShare = 0.25;
+  constexpr double kMinScanFraction = 0.25;
   const CostPoint last = points.back();
   CostCurve curve{.fixed_cost = std::min(fixed_cost, last.cost), .reference_slice = last.slice};
   curve.scan_cost = last.cost - curve.fixed_cost;
   std::vector<double> log_slices;
   std::vector<double> log_costs;
   for (const CostPoint& point : points.last(std::min(points.size(), kFittedPointCount))) {
-    if (point.cost - fixed_cost <= kMinScanShare * fixed_cost) continue;
+    if (point.cost - fixed_cost <= kMinScanFraction * fixed_cost) continue;
     log_slices.push_back(std::log(point.slice));
     log_costs.push_back(std::log(point.cost - fixed_cost));
   }

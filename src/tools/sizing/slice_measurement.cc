@@ -19,7 +19,7 @@ constexpr size_t kMaxMeasuredRegionCount = 4;
 constexpr uint64_t kMaxBatchItemCount = 32'768;
 constexpr uint64_t kMaxBatchUserCount = 16'384;
 // Refills, and seeds that prove too small, cause a second pass over the index without bounds.
-constexpr double kUnseededSearchShare = 0.02;
+constexpr double kUnseededSearchFraction = 0.02;
 
 void AddCost(JoinCost& total, JoinCost cost, double weight) {
   total.core_seconds += weight * cost.core_seconds;
@@ -84,7 +84,7 @@ class MemberMeter {
     if (update_count > 0) {
       const uint64_t batch_size = GetBatchSize(update_count, max_count);
       const double batch_count = static_cast<double>(update_count) / batch_size;
-      const size_t unseeded_count = std::llround(kUnseededSearchShare * batch_size);
+      const size_t unseeded_count = std::llround(kUnseededSearchFraction * batch_size);
       AddCost(update_cost, measure_search(read_queries(batch_size, QueryKind::kAll), home_limit),
               batch_count);
       AddCost(update_cost,

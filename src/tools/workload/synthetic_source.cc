@@ -188,13 +188,14 @@ class OverlappingSource : public VectorSource {
     MapVector(vector) = topics_.GetCenter(topic);
     topics_.AddDrift(topic, row, vector);
     // In many dimensions, an item near its topic's center is a neighbor of many users.
-    random.AddNoise(random.DrawUniform() < kHubShare ? kHubRadiusRatio * radius_ : radius_, vector);
+    random.AddNoise(random.DrawUniform() < kHubFraction ? kHubRadiusRatio * radius_ : radius_, vector);
     ApplySpectrum(vector);
   }
 
   void ReadUser(uint64_t row, uint64_t version, std::span<float> vector) const override {
     RandomStream random(options_.seed, StreamKind::kUser, row);
-    if (random.DrawUniform() < kNewUserShare && version == 0) random = {options_.seed, StreamKind::kNewUser};
+    if (random.DrawUniform() < kNewUserFraction && version == 0)
+      random = {options_.seed, StreamKind::kNewUser};
     MapVector(vector) = topics_.GetCenter(topics_.DrawTopic(random));
     for (uint64_t interest_count = random.DrawBits() % 3; interest_count > 0; --interest_count) {
       const float weight = random.DrawUniform();
@@ -212,16 +213,16 @@ class OverlappingSource : public VectorSource {
   }
 
  private:
-  static constexpr double kHubShare = 0.001;
+  static constexpr double kHubFraction = 0.001;
   static constexpr float kHubRadiusRatio = 0.5F;
-  static constexpr double kDuplicateShare = 0.02;
+  static constexpr double kDuplicateFraction = 0.02;
   static constexpr uint64_t kMaxDuplicateAge = 1000;  // In rows.
-  static constexpr double kNewUserShare = 0.01;
+  static constexpr double kNewUserFraction = 0.01;
 
   uint64_t FindOriginalRow(uint64_t row) const {
     for (;;) {
       RandomStream random(options_.seed, StreamKind::kDuplicate, row);
-      if (row == 0 || random.DrawUniform() >= kDuplicateShare) return row;
+      if (row == 0 || random.DrawUniform() >= kDuplicateFraction) return row;
       row -= 1 + random.DrawBits() % std::min(row, kMaxDuplicateAge);
     }
   }

@@ -102,7 +102,7 @@ TEST(SyntheticSourceTest, OverlappingHasDuplicateItemsAndIdenticalNewUsers) {
 }
 
 // Returns the share of the items' variance in the first 8 principal components.
-float MeasureLeadingVarianceShare(std::string_view distribution) {
+float MeasureLeadingVarianceFraction(std::string_view distribution) {
   const auto source = CreateSyntheticSource({.distribution = ParseDistribution(distribution)});
   Eigen::MatrixXf items(source->GetDimension(), 20'000);
   for (Eigen::Index row = 0; row < items.cols(); ++row)
@@ -114,8 +114,8 @@ float MeasureLeadingVarianceShare(std::string_view distribution) {
 }
 
 TEST(SyntheticSourceTest, FlatHasTheSpectrumOfTrainedEmbeddings) {
-  EXPECT_NEAR(MeasureLeadingVarianceShare("flat"), 0.22, 0.02);
-  EXPECT_GT(MeasureLeadingVarianceShare("overlapping"), 0.6);
+  EXPECT_NEAR(MeasureLeadingVarianceFraction("flat"), 0.22, 0.02);
+  EXPECT_GT(MeasureLeadingVarianceFraction("overlapping"), 0.6);
 }
 
 TEST(SyntheticSourceTest, UnevenScalesTheOverlappingVectors) {

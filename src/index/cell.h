@@ -3,17 +3,17 @@
 
 #include <map>
 
-#include "index/cluster_rotation.h"
+#include "index/cell_rotation.h"
 #include "index/code_tree.h"
 
 namespace snapknn::index {
 
-// One in this many rows of a large cluster of items goes to its sample trees. A search scans those first, and
+// One in this many rows of a large cell of items goes to its sample trees. A search scans those first, and
 // guesses its bound from them.
 constexpr size_t kRowsPerSampleRow = 32;
-constexpr size_t kMinSampledClusterSize = 24 * kRowsPerSampleRow;
+constexpr size_t kMinSampledCellSize = 24 * kRowsPerSampleRow;
 
-// Identifies a tree within its cluster. The tree's scale is the cluster's base scale times 2^scale_exponent.
+// Identifies a tree within its cell. The tree's scale is the cell's base scale times 2^scale_exponent.
 struct TreeKey {
   // Sample trees come first. Coarse trees precede fine ones, because long items have the best inner products.
   friend bool operator<(TreeKey left, TreeKey right) {
@@ -28,8 +28,8 @@ using ResidualBuffer = std::array<float, kernel::kMaxPointWidth>;
 
 // Nearly all rows fit the base scale. The others go to coarser trees, so that they cost the rest no
 // precision.
-struct Cluster {
-  // Returns the residual of `point` in the coordinates of the cluster's codes. It may refer to `buffer`.
+struct Cell {
+  // Returns the residual of `point` in the coordinates of the cell's codes. It may refer to `buffer`.
   kernel::Residual ComputeResidual(kernel::PointShape shape, const float* point,
                                    ResidualBuffer& buffer) const {
     static constexpr ResidualBuffer kOrigin = {};
@@ -39,15 +39,15 @@ struct Cluster {
   }
 
   std::vector<float> center;
-  // The cluster accepts only rows within this distance of its center.
+  // The cell accepts only rows within this distance of its center.
   float max_distance;
   float base_scale;
   // This typical tolerance of the rows is moved to the queries' side of the test, to keep its integers small.
   float reference_tolerance;
   bool has_sample;
-  // A cluster is tested once, when it has become large, for whether its own principal components pay.
+  // A cell is tested once, when it has become large, for whether its own principal components pay.
   bool is_rotation_tested = false;
-  std::optional<ClusterRotation> rotation;
+  std::optional<CellRotation> rotation;
 
   std::map<TreeKey, CodeTree> trees;
   // No row is farther from the center than `radius`, and none has a larger tolerance than `max_tolerance`.

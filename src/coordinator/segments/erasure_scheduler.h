@@ -11,9 +11,10 @@
 
 namespace snapknn::coordinator {
 
-class Erasure {
+class ErasureScheduler {
  public:
-  Erasure(Term& term, const ClusterState& state, const Membership& membership, Checkpointer& checkpointer)
+  ErasureScheduler(Term& term, const ClusterState& state, const Membership& membership,
+                   Checkpointer& checkpointer)
       : term_(term), state_(state), membership_(membership), checkpointer_(checkpointer) {}
 
   // Returns when ContinuePass should be called next.

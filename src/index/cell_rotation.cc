@@ -1,4 +1,4 @@
-#include "index/cluster_rotation.h"
+#include "index/cell_rotation.h"
 
 #include <Eigen/Eigenvalues>
 #include <Eigen/QR>
@@ -82,8 +82,8 @@ Eigen::MatrixXf FindComponents(const Eigen::MatrixXf& columns, Eigen::Index coun
 
 }  // namespace
 
-std::optional<ClusterRotation> ClusterRotation::FitPoints(std::span<const float> points,
-                                                          std::span<const float> center) {
+std::optional<CellRotation> CellRotation::FitPoints(std::span<const float> points,
+                                                    std::span<const float> center) {
   constexpr float kMinVarianceGain = 1.2F;
   const auto width = static_cast<Eigen::Index>(center.size());
   const auto count = static_cast<Eigen::Index>(GetComponentCount(width));
@@ -96,7 +96,7 @@ std::optional<ClusterRotation> ClusterRotation::FitPoints(std::span<const float>
   const float variance = coordinates.leftCols(kernel::kBoxWidth).squaredNorm();
   if (!(variance > kMinVarianceGain * held_out.topRows(kernel::kBoxWidth).squaredNorm())) return std::nullopt;
 
-  ClusterRotation rotation;
+  CellRotation rotation;
   rotation.width_ = width;
   for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis)
     rotation.box_variances_[axis] = std::max(coordinates.col(axis).squaredNorm() / variance, 1e-6F);
@@ -124,7 +124,7 @@ std::optional<ClusterRotation> ClusterRotation::FitPoints(std::span<const float>
   return rotation;
 }
 
-void ClusterRotation::RotateResidual(const float* point, const float* center, float* residual) const {
+void CellRotation::RotateResidual(const float* point, const float* center, float* residual) const {
   ReflectResidual(point, center, width_, input_factor_, output_factor_.data(), residual);
 }
 

@@ -1,4 +1,4 @@
-#include "index/cell_training.h"
+#include "index/centroid_training.h"
 
 #include <gmock/gmock.h>
 
@@ -28,12 +28,12 @@ size_t CountCentroids(size_t topic_count, float spread, bool stops_at_radius_dro
   return TrainCoveringCentroids(kDimension, points, options, runner).size() / kDimension;
 }
 
-TEST(CellTrainingTest, StopsShortlyAfterTheLastSeparateCluster) {
+TEST(CentroidTrainingTest, StopsShortlyAfterTheLastSeparateCluster) {
   EXPECT_THAT(CountCentroids(120, 0.1F, true), testing::AllOf(testing::Ge(120), testing::Le(130)));
   EXPECT_EQ(CountCentroids(120, 0.1F, false), kMaxClusterCount);
 }
 
-TEST(CellTrainingTest, KeepsAllCentersIfTheRadiusShrinksEvenly) {
+TEST(CentroidTrainingTest, KeepsAllCentersIfTheRadiusShrinksEvenly) {
   EXPECT_EQ(CountCentroids(1, 1, true), kMaxClusterCount);
 }
 

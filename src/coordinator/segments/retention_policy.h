@@ -7,9 +7,9 @@
 
 namespace snapknn::coordinator {
 
-class Retention {
+class RetentionPolicy {
  public:
-  Retention(Term& term, const ClusterState& state, const Capacity& capacity)
+  RetentionPolicy(Term& term, const ClusterState& state, const Capacity& capacity)
       : term_(term), state_(state), capacity_(capacity) {}
 
   // Returns the segments that rebuild a shard. For a shard that is moving, it pins the segments and the later

@@ -10,11 +10,11 @@
 
 namespace snapknn::coordinator {
 
-class Recovery {
+class EpochStarter {
  public:
-  Recovery(Term& term, const ClusterState& state, PhaseTracker& phases, rpc::Rpc& rpc, Membership& membership,
-           StepCaller& steps, SegmentRepair& repair, Replanner& replanner, HealthMonitor& health,
-           DomainPolicy& domains, const Capacity& capacity)
+  EpochStarter(Term& term, const ClusterState& state, PhaseTracker& phases, rpc::Rpc& rpc,
+               Membership& membership, StepCaller& steps, SegmentRepair& repair, Replanner& replanner,
+               HealthMonitor& health, DomainPolicy& domains, const Capacity& capacity)
       : term_(term),
         state_(state),
         phases_(phases),

@@ -1,4 +1,4 @@
-#include "coordinator/segments/erasure.h"
+#include "coordinator/segments/erasure_scheduler.h"
 
 #include <spdlog/spdlog.h>
 
@@ -9,7 +9,7 @@ namespace snapknn::coordinator {
 // The times are Unix times, which include the time for which the cluster was down. A user that becomes
 // erasable just after a pass has started is erased within 5/8 of the timeout. The rest is left for the round
 // that processes the deletion, for retries and for the deletion of the files.
-Task<> Erasure::ContinuePass() {
+Task<> ErasureScheduler::ContinuePass() {
   if (term_.GetTime() < next_check_time_ || checkpointer_.IsStoring()) co_return;
   const Duration timeout = term_.GetConfig().erase_timeout;
   const int64_t period_ms = timeout / 2 / 1ms;
@@ -47,7 +47,7 @@ Task<> Erasure::ContinuePass() {
 }
 
 // A user that became erasable just after one pass started is due half a timeout after the start of the next.
-void Erasure::DescribeDelay(pb::ClusterStatus& status) const {
+void ErasureScheduler::DescribeDelay(pb::ClusterStatus& status) const {
   const pb::Head& head = state_.head;
   const Duration timeout = term_.GetConfig().erase_timeout;
   const Duration elapsed = (membership_.GetClusterTimeMs() - head.erasure_time_ms()) * 1ms;
@@ -64,7 +64,7 @@ void Erasure::DescribeDelay(pb::ClusterStatus& status) const {
                                   elapsed / 1s, last_error_.empty() ? "" : ": ", last_error_));
 }
 
-Task<> Erasure::StartPass(int64_t start_time_ms) {
+Task<> ErasureScheduler::StartPass(int64_t start_time_ms) {
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     pb::Head& head = transaction.head;
     head.set_erasure_time_ms(start_time_ms);

@@ -1,4 +1,4 @@
-#include "coordinator/segments/retention.h"
+#include "coordinator/segments/retention_policy.h"
 
 #include <algorithm>
 
@@ -7,24 +7,24 @@
 
 namespace snapknn::coordinator {
 
-Duration Retention::GetPinTime() const {
+Duration RetentionPolicy::GetPinTime() const {
   return pin_time_ +
          std::min<Duration>(term_.GetTime() - pin_advance_time_, term_.GetConfig().failure_timeout / 2);
 }
 
-void Retention::AdvancePinTime() {
+void RetentionPolicy::AdvancePinTime() {
   pin_time_ = GetPinTime();
   pin_advance_time_ = term_.GetTime();
 }
 
 // The uptime that dated a pin may have lagged by one step of 10 s.
-void Retention::InheritExports() {
+void RetentionPolicy::InheritExports() {
   AdvancePinTime();
   pins_.InheritPins(state_.head, pin_time_);
   pins_.ExtendPins(10s);
 }
 
-uint64_t Retention::GetSnapshotRound(uint64_t snapshot) const {
+uint64_t RetentionPolicy::GetSnapshotRound(uint64_t snapshot) const {
   state_.RequirePublished(snapshot);
   const auto row = state_.snapshots.rows.find(snapshot);
   if (row != state_.snapshots.rows.end() && row->second.round().number() < revoked_end_round_) {
@@ -39,7 +39,7 @@ uint64_t Retention::GetSnapshotRound(uint64_t snapshot) const {
 }
 
 // The transaction ensures that no trim is in flight, and that the next coordinator knows of the export.
-Task<> Retention::PinSnapshot(pb::PinRequest request) {
+Task<> RetentionPolicy::PinSnapshot(pb::PinRequest request) {
   const uint64_t snapshot = request.snapshot();
   if (!request.releases() &&
       pins_.TryRenewPin(GetSnapshotRound(snapshot), request.lease(), state_.head, GetPinTime()))
@@ -54,7 +54,7 @@ Task<> Retention::PinSnapshot(pb::PinRequest request) {
   });
 }
 
-Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
+Task<pb::RecoveryManifest> RetentionPolicy::GetManifest(pb::ManifestRequest request) {
   state_.RequireShard(request.shard());
   // After a restart, all nodes ask at once. If the queue kept the calls that time out, their retries would
   // time out behind them.
@@ -86,7 +86,7 @@ Task<pb::RecoveryManifest> Retention::GetManifest(pb::ManifestRequest request) {
   co_return manifest;
 }
 
-void Retention::AdvanceRetainedRound(pb::Head& head) {
+void RetentionPolicy::AdvanceRetainedRound(pb::Head& head) {
   pins_.UpdateHead(head, GetPinTime());
   uint64_t retained_round = state_.GetOldestReadableSnapshot().round().number();
   std::erase_if(load_pins_, [&](const auto& entry) {
@@ -97,7 +97,7 @@ void Retention::AdvanceRetainedRound(pb::Head& head) {
   head.set_retained_round(std::max(retained_round, head.retained_round()));
 }
 
-void Retention::RevokeOldPins() {
+void RetentionPolicy::RevokeOldPins() {
   const uint64_t readable_round = state_.GetOldestReadableSnapshot().round().number();
   std::erase_if(load_pins_, [&](const auto& entry) { return entry.second.round < readable_round; });
   if (!pins_.RemovePinsBefore(readable_round)) return;
@@ -105,7 +105,7 @@ void Retention::RevokeOldPins() {
   revoked_end_round_ = readable_round;
 }
 
-bool Retention::DeletePendingCheckpoints(Transaction& transaction) const {
+bool RetentionPolicy::DeletePendingCheckpoints(Transaction& transaction) const {
   for (const auto& [key, checkpoint] : state_.checkpoints.rows) {
     if (transaction.IsFull()) return false;
     if (checkpoint.round() > transaction.head.retained_round())
@@ -114,7 +114,7 @@ bool Retention::DeletePendingCheckpoints(Transaction& transaction) const {
   return true;
 }
 
-bool Retention::TrimDeltas(Transaction& transaction) {
+bool RetentionPolicy::TrimDeltas(Transaction& transaction) {
   AdvanceRetainedRound(transaction.head);
   DeleteOldCheckpoints(transaction);
   DeleteOldRuns(transaction);
@@ -122,7 +122,7 @@ bool Retention::TrimDeltas(Transaction& transaction) {
   return !transaction.IsFull();
 }
 
-void Retention::DeleteOldCheckpoints(Transaction& transaction) const {
+void RetentionPolicy::DeleteOldCheckpoints(Transaction& transaction) const {
   const pb::Checkpoint* previous = nullptr;
   for (const auto& [key, checkpoint] : state_.checkpoints.rows) {
     if (transaction.IsFull()) return;
@@ -135,7 +135,7 @@ void Retention::DeleteOldCheckpoints(Transaction& transaction) const {
 }
 
 // A run is obsolete if a checkpoint or the shard's next run has all of its deltas.
-void Retention::DeleteOldRuns(Transaction& transaction) const {
+void RetentionPolicy::DeleteOldRuns(Transaction& transaction) const {
   const auto& rows = state_.delta_runs.rows;
   for (auto row = rows.begin(); row != rows.end() && !transaction.IsFull(); ++row) {
     const pb::DeltaRun& run = row->second;
@@ -150,7 +150,7 @@ void Retention::DeleteOldRuns(Transaction& transaction) const {
   }
 }
 
-void Retention::DeleteOldRounds(Transaction& transaction) const {
+void RetentionPolicy::DeleteOldRounds(Transaction& transaction) const {
   std::vector<uint64_t> replaced_rounds;
   uint64_t first_needed_round = UINT64_MAX;
   for (uint32_t shard = 0; shard < state_.topology->GetShardCount(); ++shard) {

@@ -1,4 +1,4 @@
-#include "index/cluster_scanner.h"
+#include "index/cell_scanner.h"
 
 #include <numeric>
 
@@ -29,8 +29,8 @@ size_t DivideEvenly(size_t count, size_t max_part_size) {
 
 }  // namespace
 
-ClusterScanner::ClusterScanner(const CodeGeneration& codes, const QueryPoints& batch, View view,
-                               CandidateSink& sink, std::stop_token stop)
+CellScanner::CellScanner(const CodeGeneration& codes, const QueryPoints& batch, View view,
+                         CandidateSink& sink, std::stop_token stop)
     : kernel_(codes.GetKernel()),
       shape_(codes.GetTransform().GetShape()),
       batch_(batch),
@@ -44,27 +44,27 @@ ClusterScanner::ClusterScanner(const CodeGeneration& codes, const QueryPoints& b
       strip_lists_(kStripCount * chunk_.GetCapacity()),
       candidates_(kMaxPairCount) {}
 
-void ClusterScanner::ScanSubtrees(const Cluster& cluster, std::span<const uint32_t> queries,
-                                  std::span<const Subtree> subtrees) {
+void CellScanner::ScanSubtrees(const Cell& cell, std::span<const uint32_t> queries,
+                               std::span<const Subtree> subtrees) {
   while (!queries.empty() && !stop_.stop_requested()) {
     const size_t count = DivideEvenly(queries.size(), kSortedQueryCount);
-    SortQueriesByScale(cluster, queries.first(count));
+    SortQueriesByScale(cell, queries.first(count));
     queries = queries.subspan(count);
     for (size_t first = 0, end = 0; first < sorted_queries_.size(); first = end) {
       const size_t max_end = first + DivideEvenly(sorted_queries_.size() - first, kernel::kMaxListSize);
       float scale = 0;
       for (; end < max_end && sorted_scales_[end] <= kMaxScaleRatio * sorted_scales_[first]; ++end)
         scale = std::max(scale, sorted_scales_[end]);
-      chunk_.EncodeQueries(cluster, std::span(sorted_queries_).subspan(first, end - first), scale);
+      chunk_.EncodeQueries(cell, std::span(sorted_queries_).subspan(first, end - first), scale);
       ScanChunk(subtrees);
     }
   }
 }
 
-void ClusterScanner::SortQueriesByScale(const Cluster& cluster, std::span<const uint32_t> queries) {
+void CellScanner::SortQueriesByScale(const Cell& cell, std::span<const uint32_t> queries) {
   constexpr size_t kPrefetchDistance = 8;
   const size_t width = shape_.GetWidth();
-  const float row_tolerance = batch_.row_tolerance_factor * cluster.max_tolerance;
+  const float row_tolerance = batch_.row_tolerance_factor * cell.max_tolerance;
   uint32_t min_class = UINT32_MAX;
   uint32_t max_class = 0;
   unsorted_queries_.clear();
@@ -75,12 +75,11 @@ void ClusterScanner::SortQueriesByScale(const Cluster& cluster, std::span<const 
                    width);
     const uint32_t query = queries[index];
     const kernel::ResidualExtent extent = kernel::MeasureResidual(
-        cluster.ComputeResidual(shape_, &batch_.points[query * width], buffer), kernel_.query_limits);
-    const float reach =
-        cluster.radius + std::sqrt(std::max(batch_.LoadTolerance(query) + row_tolerance, 0.0F));
+        cell.ComputeResidual(shape_, &batch_.points[query * width], buffer), kernel_.query_limits);
+    const float reach = cell.radius + std::sqrt(std::max(batch_.LoadTolerance(query) + row_tolerance, 0.0F));
     if (extent.length > 1.001F * reach) continue;
     // Codes much finer than the rows' gain nothing.
-    const float scale = std::max(extent.min_scale, cluster.base_scale / 2);
+    const float scale = std::max(extent.min_scale, cell.base_scale / 2);
     unsorted_queries_.push_back({scale, query});
     min_class = std::min(min_class, GetScaleClass(scale));
     max_class = std::max(max_class, GetScaleClass(scale));
@@ -98,7 +97,7 @@ void ClusterScanner::SortQueriesByScale(const Cluster& cluster, std::span<const 
   }
 }
 
-void ClusterScanner::ScanChunk(std::span<const Subtree> subtrees) {
+void CellScanner::ScanChunk(std::span<const Subtree> subtrees) {
   const size_t count = chunk_.GetBatchIndices().size();
   const CodeTree* selected_tree = nullptr;
   for (const auto& [tree, node, is_sample] : subtrees) {
@@ -111,7 +110,7 @@ void ClusterScanner::ScanChunk(std::span<const Subtree> subtrees) {
   }
 }
 
-kernel::BoxTest ClusterScanner::GatherColumns(size_t count, size_t depth) {
+kernel::BoxTest CellScanner::GatherColumns(size_t count, size_t depth) {
   if (depth == columns_.size()) {
     const AlignedVector<uint32_t> column(chunk_.GetCapacity(), 0);
     columns_.push_back({column, AlignedVector<float>(column.size(), 0), {column, column}});
@@ -127,7 +126,7 @@ kernel::BoxTest ClusterScanner::GatherColumns(size_t count, size_t depth) {
           count,          chunk_.GetScale(), batch_.row_tolerance_factor};
 }
 
-void ClusterScanner::ScanNode(const TreeNode& node, kernel::BoxTest test, size_t depth) {
+void CellScanner::ScanNode(const TreeNode& node, kernel::BoxTest test, size_t depth) {
   if (node.row_count == 0 || stop_.stop_requested()) return;
   const size_t count = kernel_.filter_by_box(test, node.box, block_list_.data());
   if (count == 0) return;
@@ -137,7 +136,7 @@ void ClusterScanner::ScanNode(const TreeNode& node, kernel::BoxTest test, size_t
   for (const auto& child : node.children) ScanNode(*child, test, depth);
 }
 
-void ClusterScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test) {
+void CellScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test) {
   constexpr size_t kPrefetchDistance = 2;
   leaf.RecordScan(test.query_count);
   skipped_box_count_ = 0;
@@ -159,7 +158,7 @@ void ClusterScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test)
   }
 }
 
-QueryList ClusterScanner::SelectBlockQueries(const CodeBlock& block, const kernel::BoxTest& test) {
+QueryList CellScanner::SelectBlockQueries(const CodeBlock& block, const kernel::BoxTest& test) {
   // If a box has rejected none of many queries, the next ones are unlikely to pay for their tests.
   constexpr size_t kMinQueryCount = 256;
   constexpr size_t kSkippedBoxCount = 7;
@@ -172,7 +171,7 @@ QueryList ClusterScanner::SelectBlockQueries(const CodeBlock& block, const kerne
   return {block_list_.data(), count};
 }
 
-size_t ClusterScanner::ScanBlock(const CodeBlock& block, QueryList list) {
+size_t CellScanner::ScanBlock(const CodeBlock& block, QueryList list) {
   scanned_pair_count_ += list.size * std::popcount(block.visible_columns[view_]);
   const float extra_reach = chunk_.ComputeExtraReach(block.box);
   if (planner_->CountQueries(list.size)) SampleFilters(block, list, extra_reach);
@@ -202,7 +201,7 @@ size_t ClusterScanner::ScanBlock(const CodeBlock& block, QueryList list) {
   return shape_.GetWordCount();
 }
 
-void ClusterScanner::SampleFilters(const CodeBlock& block, QueryList list, float extra_reach) {
+void CellScanner::SampleFilters(const CodeBlock& block, QueryList list, float extra_reach) {
   constexpr size_t kSampleQueryCount = 24;
   const size_t sample_size = std::min(list.size, kSampleQueryCount);
   const float* tolerances = sink_.GetRowTolerances(block);
@@ -219,7 +218,7 @@ void ClusterScanner::SampleFilters(const CodeBlock& block, QueryList list, float
   planner_->AddSample(pass_rates);
 }
 
-void ClusterScanner::SendCandidates(const CodeBlock& block, size_t strip, QueryList list) {
+void CellScanner::SendCandidates(const CodeBlock& block, size_t strip, QueryList list) {
   CountIterationAndYield();
   uint32_t pairs[kMaxPairCount + kernel::kListPadding];
   float values[kMaxPairCount + kernel::kListPadding];

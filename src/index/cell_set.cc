@@ -1,4 +1,4 @@
-#include "index/cluster_set.h"
+#include "index/cell_set.h"
 
 #include "base/scheduling.h"
 
@@ -35,25 +35,25 @@ void VisitValuesWithin(const float* values, float offset, std::span<const float>
 
 }  // namespace
 
-ClusterSet::ClusterSet(kernel::PointShape shape, std::vector<Cluster> clusters)
-    : shape_(shape), clusters_(std::move(clusters)), trained_cluster_count_(clusters_.size()) {
+CellSet::CellSet(kernel::PointShape shape, std::vector<Cell> cells)
+    : shape_(shape), cells_(std::move(cells)), trained_cell_count_(cells_.size()) {
   UpdateCenterDistances();
 }
 
-void ClusterSet::AddClusters(std::vector<Cluster> clusters) {
-  clusters_.erase(std::remove_if(clusters_.begin() + trained_cluster_count_, clusters_.end(),
-                                 [](const Cluster& cluster) { return cluster.trees.empty(); }),
-                  clusters_.end());
-  std::ranges::move(clusters, std::back_inserter(clusters_));
+void CellSet::AddCells(std::vector<Cell> cells) {
+  cells_.erase(std::remove_if(cells_.begin() + trained_cell_count_, cells_.end(),
+                              [](const Cell& cell) { return cell.trees.empty(); }),
+               cells_.end());
+  std::ranges::move(cells, std::back_inserter(cells_));
   UpdateCenterDistances();
 }
 
-void ClusterSet::UpdateCenterDistances() {
+void CellSet::UpdateCenterDistances() {
   std::vector<float> weights;
   std::vector<float> squared_lengths;
-  for (const Cluster& cluster : clusters_) {
+  for (const Cell& cell : cells_) {
     double squared_length = 0;
-    for (const float value : cluster.center) {
+    for (const float value : cell.center) {
       weights.push_back(-2 * value);
       squared_length += double{value} * value;
     }
@@ -62,7 +62,7 @@ void ClusterSet::UpdateCenterDistances() {
   center_distances_ = kernel::LinearMap(shape_.GetWidth(), weights, squared_lengths);
 }
 
-void ClusterSet::VisitCenterDistances(std::span<const float> points, DistanceVisitor visit) const {
+void CellSet::VisitCenterDistances(std::span<const float> points, DistanceVisitor visit) const {
   constexpr size_t kBatchSize = 24;
   const size_t width = shape_.GetWidth();
   const size_t stride = center_distances_.GetOutputStride();
@@ -81,20 +81,20 @@ void ClusterSet::VisitCenterDistances(std::span<const float> points, DistanceVis
   }
 }
 
-std::vector<uint32_t> ClusterSet::AssignRows(std::span<const float> points) const {
+std::vector<uint32_t> CellSet::AssignRows(std::span<const float> points) const {
   const auto width = static_cast<uint32_t>(shape_.GetWidth());
   std::vector<uint32_t> labels(points.size() / width);
-  if (clusters_.size() == 1) return labels;
+  if (cells_.size() == 1) return labels;
   std::vector<float> limits(center_distances_.GetOutputStride(), -kInfinity);
-  for (size_t index = 1; index < clusters_.size(); ++index)
-    limits[index] = clusters_[index].max_distance * clusters_[index].max_distance;
+  for (size_t index = 1; index < cells_.size(); ++index)
+    limits[index] = cells_[index].max_distance * cells_[index].max_distance;
   VisitCenterDistances(points, [&](size_t row, const float* distances, float offset) {
     std::pair best(kInfinity, kInfinity);
     VisitValuesWithin(distances, offset, limits, [&](size_t index) {
       const std::pair candidate(limits[index], distances[index]);
       if (candidate >= best) return;
-      // The error of the lower bound can exceed the size of a dense cluster.
-      if (ComputeDistance({width, Metric::kL2}, &points[row * width], clusters_[index].center.data()) >
+      // The error of the lower bound can exceed the size of a dense cell.
+      if (ComputeDistance({width, Metric::kL2}, &points[row * width], cells_[index].center.data()) >
           limits[index])
         return;
       best = candidate;
@@ -104,13 +104,13 @@ std::vector<uint32_t> ClusterSet::AssignRows(std::span<const float> points) cons
   return labels;
 }
 
-std::vector<uint32_t> ClusterSet::FindNearestClusters(std::span<const float> points) const {
+std::vector<uint32_t> CellSet::FindNearestCells(std::span<const float> points) const {
   std::vector<uint32_t> labels(points.size() / shape_.GetWidth());
-  if (clusters_.size() == 1) return labels;
+  if (cells_.size() == 1) return labels;
   VisitCenterDistances(points, [&](size_t row, const float* distances, float /*offset*/) {
     float best = kInfinity;
-    for (size_t index = 0; index < clusters_.size(); ++index) {
-      if (distances[index] >= best || clusters_[index].row_count == 0) continue;
+    for (size_t index = 0; index < cells_.size(); ++index) {
+      if (distances[index] >= best || cells_[index].row_count == 0) continue;
       best = distances[index];
       labels[row] = index;
     }
@@ -118,17 +118,17 @@ std::vector<uint32_t> ClusterSet::FindNearestClusters(std::span<const float> poi
   return labels;
 }
 
-ClusterSelection ClusterSet::SelectQueries(const QueryPoints& queries, ParallelRunner& runner) const {
-  constexpr size_t kTaskQueryCount = 8 * ClusterSelection::kQueriesPerWord;
+CellSelection CellSet::SelectQueries(const QueryPoints& queries, ParallelRunner& runner) const {
+  constexpr size_t kTaskQueryCount = 8 * CellSelection::kQueriesPerWord;
   const size_t query_count = queries.tolerances.size();
   const size_t width = shape_.GetWidth();
   std::vector<float> radii;
   std::vector<float> max_tolerances;
-  for (const Cluster& cluster : clusters_) {
-    radii.push_back(cluster.radius);
-    max_tolerances.push_back(queries.row_tolerance_factor * cluster.max_tolerance);
+  for (const Cell& cell : cells_) {
+    radii.push_back(cell.radius);
+    max_tolerances.push_back(queries.row_tolerance_factor * cell.max_tolerance);
   }
-  ClusterSelection selection(query_count, clusters_.size());
+  CellSelection selection(query_count, cells_.size());
   runner.RunTasks((query_count + kTaskQueryCount - 1) / kTaskQueryCount, [&](size_t task) {
     const size_t first = task * kTaskQueryCount;
     const size_t count = std::min(kTaskQueryCount, query_count - first);
@@ -137,25 +137,24 @@ ClusterSelection ClusterSet::SelectQueries(const QueryPoints& queries, ParallelR
                          [&](size_t index, const float* distances, float offset) {
                            ComputeReaches(queries.tolerances[first + index], radii.data(),
                                           max_tolerances.data(), radii.size(), limits.data());
-                           VisitValuesWithin(distances, offset, limits, [&](size_t cluster) {
-                             selection.AddPair(first + index, cluster);
-                           });
+                           VisitValuesWithin(distances, offset, limits,
+                                             [&](size_t cell) { selection.AddPair(first + index, cell); });
                          });
   });
   return selection;
 }
 
-size_t ClusterSelection::CountQueries(size_t cluster) const {
+size_t CellSelection::CountQueries(size_t cell) const {
   size_t count = 0;
-  for (const uint64_t word : std::span(words_).subspan(cluster * words_per_cluster_, words_per_cluster_))
+  for (const uint64_t word : std::span(words_).subspan(cell * words_per_cell_, words_per_cell_))
     count += word == 0 ? 0 : std::popcount(word);
   return count;
 }
 
-std::vector<uint32_t> ClusterSelection::ListQueries(size_t cluster) const {
+std::vector<uint32_t> CellSelection::ListQueries(size_t cell) const {
   std::vector<uint32_t> queries;
-  for (size_t word = 0; word < words_per_cluster_; ++word) {
-    for (uint64_t bits = words_[cluster * words_per_cluster_ + word]; bits != 0; bits &= bits - 1)
+  for (size_t word = 0; word < words_per_cell_; ++word) {
+    for (uint64_t bits = words_[cell * words_per_cell_ + word]; bits != 0; bits &= bits - 1)
       queries.push_back(word * kQueriesPerWord + std::countr_zero(bits));
   }
   return queries;

@@ -30,18 +30,17 @@ class CandidateSink {
   virtual void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) = 0;
 };
 
-// Passes chunks of queries down a cluster's trees, and through the filters of each block that they reach.
-class ClusterScanner {
+// Passes chunks of queries down a cell's trees, and through the filters of each block that they reach.
+class CellScanner {
  public:
   // Only the rows of `view` become candidates.
-  ClusterScanner(const CodeGeneration& codes, const QueryPoints& batch, View view, CandidateSink& sink,
-                 std::stop_token stop);
+  CellScanner(const CodeGeneration& codes, const QueryPoints& batch, View view, CandidateSink& sink,
+              std::stop_token stop);
 
   uint64_t TakeScannedPairCount() { return std::exchange(scanned_pair_count_, 0); }
 
-  // Scans subtrees of the cluster's trees for those of `queries` that reach its sphere.
-  void ScanSubtrees(const Cluster& cluster, std::span<const uint32_t> queries,
-                    std::span<const Subtree> subtrees);
+  // Scans subtrees of the cell's trees for those of `queries` that reach its sphere.
+  void ScanSubtrees(const Cell& cell, std::span<const uint32_t> queries, std::span<const Subtree> subtrees);
 
  private:
   // The queries that reach a node, in the layout of kernel::BoxTest.
@@ -51,7 +50,7 @@ class ClusterScanner {
     std::array<AlignedVector<uint32_t>, kernel::kBoxWordCount> codes;
   };
 
-  void SortQueriesByScale(const Cluster& cluster, std::span<const uint32_t> queries);
+  void SortQueriesByScale(const Cell& cell, std::span<const uint32_t> queries);
   void ScanChunk(std::span<const Subtree> subtrees);
   // Copies the first `count` queries of block_list_ to columns_[depth].
   kernel::BoxTest GatherColumns(size_t count, size_t depth);

@@ -1,4 +1,4 @@
-#include "index/cluster_rotation.h"
+#include "index/cell_rotation.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 namespace snapknn::index {
 namespace {
 
-constexpr size_t kRowCount = ClusterRotation::kSampleSize;
+constexpr size_t kRowCount = CellRotation::kSampleSize;
 
 // Returns points around `center` that vary along `direction_count` random directions.
 std::vector<float> DrawPoints(std::span<const float> center, size_t direction_count) {
@@ -33,12 +33,12 @@ double SumSquares(std::span<const float> values) {
                          [](double sum, double value) { return sum + value * value; });
 }
 
-TEST(ClusterRotationTest, MovesTheVarianceIntoTheBoxAndRoundsEachCoordinateOnce) {
+TEST(CellRotationTest, MovesTheVarianceIntoTheBoxAndRoundsEachCoordinateOnce) {
   for (const size_t width : {12, 20, 64, 132, 1024}) {
     SCOPED_TRACE(width);
     const std::vector<float> center(width, 3.3F);
     const std::vector<float> points = DrawPoints(center, 5);
-    const std::optional<ClusterRotation> rotation = ClusterRotation::FitPoints(points, center);
+    const std::optional<CellRotation> rotation = CellRotation::FitPoints(points, center);
     ASSERT_TRUE(rotation.has_value());
     std::vector<float> residual(width);
     for (size_t row = 0; row < kRowCount; ++row) {
@@ -52,21 +52,21 @@ TEST(ClusterRotationTest, MovesTheVarianceIntoTheBoxAndRoundsEachCoordinateOnce)
   }
 }
 
-TEST(ClusterRotationTest, IgnoresAnOutlier) {
+TEST(CellRotationTest, IgnoresAnOutlier) {
   const std::vector<float> center(64, 0);
   std::vector<float> points = DrawPoints(center, 5);
   points.front() = points.back() = points[points.size() - center.size()] = 1e12F;
-  EXPECT_TRUE(ClusterRotation::FitPoints(points, center).has_value());
+  EXPECT_TRUE(CellRotation::FitPoints(points, center).has_value());
 }
 
-TEST(ClusterRotationTest, RejectsIsotropicAndIdenticalPoints) {
+TEST(CellRotationTest, RejectsIsotropicAndIdenticalPoints) {
   for (const size_t width : {8, 64, 1024}) {
     const std::vector<float> center(width, 0);
     std::vector<float> points(kRowCount * width, 1);
-    EXPECT_FALSE(ClusterRotation::FitPoints(points, center).has_value());
+    EXPECT_FALSE(CellRotation::FitPoints(points, center).has_value());
     std::mt19937_64 generator(1);
     std::ranges::generate(points, [&] { return std::normal_distribution<float>()(generator); });
-    EXPECT_FALSE(ClusterRotation::FitPoints(points, center).has_value());
+    EXPECT_FALSE(CellRotation::FitPoints(points, center).has_value());
   }
 }
 

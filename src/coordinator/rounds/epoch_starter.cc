@@ -1,4 +1,4 @@
-#include "coordinator/rounds/recovery.h"
+#include "coordinator/rounds/epoch_starter.h"
 
 #include <spdlog/spdlog.h>
 
@@ -11,7 +11,7 @@
 
 namespace snapknn::coordinator {
 
-Task<> Recovery::WaitForNodes() {
+Task<> EpochStarter::WaitForNodes() {
   // If a known failure explains the end of the epoch, the other nodes' usual heartbeats suffice. Otherwise
   // the wait for new ones also spaces the attempts.
   const bool is_failure_known = std::exchange(has_new_placement_, false) && membership_.HasFailedNode();
@@ -41,7 +41,7 @@ Task<> Recovery::WaitForNodes() {
   co_await health_.AttributeFailedCalls(calls);
 }
 
-std::string Recovery::DescribeMissingNodes() const {
+std::string EpochStarter::DescribeMissingNodes() const {
   if (!membership_.HasQuorum()) {
     return fmt::format("{} nodes; {} respond",
                        state_.topology ? "a majority of the" : std::to_string(term_.GetConfig().node_count),
@@ -51,12 +51,12 @@ std::string Recovery::DescribeMissingNodes() const {
   return nodes.empty() ? "the next attempt" : "heartbeats from " + state_.topology->FormatNames(nodes);
 }
 
-void Recovery::RecordSuccessfulRound() {
+void EpochStarter::RecordSuccessfulRound() {
   health_.RecordSuccessfulRound();
   phases_.ClearFailure();
 }
 
-void Recovery::RecordCopies(const pb::Member& process, const pb::CopyReport& report) {
+void EpochStarter::RecordCopies(const pb::Member& process, const pb::CopyReport& report) {
   const rpc::Topology& topology = *state_.topology;
   if (!membership_.IsLive(process) || report.epoch() != topology.GetEpoch()) return;
   shard_moves_.RecordReport(topology, topology.FindNode(process.name()), report, term_.GetTime());
@@ -66,13 +66,13 @@ void Recovery::RecordCopies(const pb::Member& process, const pb::CopyReport& rep
   if (report.has_lost_state()) steps_.EndEpoch();
 }
 
-bool Recovery::HoldsShare(const pb::Member& process) const {
+bool EpochStarter::HoldsShare(const pb::Member& process) const {
   const rpc::NodeId node = settled_topology_ ? settled_topology_->FindNode(process.name()) : rpc::kNoNode;
   return node != rpc::kNoNode && settled_topology_->GetMember(node).incarnation() == process.incarnation() &&
          !settled_topology_->GetMember(node).lacks_memory() && !repair_.IsRestoringCopies(node);
 }
 
-size_t Recovery::CountMissingBackups() const {
+size_t EpochStarter::CountMissingBackups() const {
   // The targets leave such members out, so they may name no backup either.
   const bool has_member_without_memory =
       state_.topology &&
@@ -93,12 +93,12 @@ size_t Recovery::CountMissingBackups() const {
   return count;
 }
 
-bool Recovery::HasRequiredSegments() const {
+bool EpochStarter::HasRequiredSegments() const {
   const SegmentRepair::Availability& availability = repair_.GetAvailability();
   return availability.unavailable_count == 0 || (are_shards_loaded_ && !availability.has_unavailable_writes);
 }
 
-bool Recovery::IsDrained(rpc::NodeId node) const {
+bool EpochStarter::IsDrained(rpc::NodeId node) const {
   const rpc::Topology& topology = *state_.topology;
   const pb::Placement& placement = topology.GetPlacement();
   const pb::Member& member = topology.GetMember(node);
@@ -111,11 +111,11 @@ bool Recovery::IsDrained(rpc::NodeId node) const {
          std::ranges::none_of(placement.plan().groups(), has_node) && repair_.AreCopiesReplaced(node);
 }
 
-bool Recovery::IsResponsive(rpc::NodeId node) const {
+bool EpochStarter::IsResponsive(rpc::NodeId node) const {
   return membership_.IsResponsive(membership_.GetRecords().at(state_.topology->GetMember(node).name()));
 }
 
-bool Recovery::HasMajorityWithout(std::span<const rpc::NodeId> removed_nodes) const {
+bool EpochStarter::HasMajorityWithout(std::span<const rpc::NodeId> removed_nodes) const {
   size_t member_count = 0;
   size_t responsive_count = 0;
   for (rpc::NodeId node = 0; const pb::Member& member : state_.topology->GetPlacement().members()) {
@@ -128,7 +128,7 @@ bool Recovery::HasMajorityWithout(std::span<const rpc::NodeId> removed_nodes) co
   return 2 * responsive_count > member_count;
 }
 
-std::vector<rpc::NodeId> Recovery::ListDrainingNodes() const {
+std::vector<rpc::NodeId> EpochStarter::ListDrainingNodes() const {
   std::vector<rpc::NodeId> nodes;
   for (rpc::NodeId node = 0; const pb::Member& member : state_.topology->GetPlacement().members()) {
     if (member.is_draining() && !member.is_retired()) nodes.push_back(node);
@@ -137,14 +137,14 @@ std::vector<rpc::NodeId> Recovery::ListDrainingNodes() const {
   return nodes;
 }
 
-std::vector<rpc::NodeId> Recovery::ListBlockedDrains() const {
+std::vector<rpc::NodeId> EpochStarter::ListBlockedDrains() const {
   std::vector<rpc::NodeId> nodes = ListDrainingNodes();
   if (nodes.empty() || HasMajorityWithout(nodes)) return {};
   std::erase_if(nodes, [&](rpc::NodeId node) { return !IsResponsive(node); });
   return nodes;
 }
 
-std::vector<rpc::NodeId> Recovery::ListRetirableNodes() const {
+std::vector<rpc::NodeId> EpochStarter::ListRetirableNodes() const {
   std::vector<rpc::NodeId> nodes;
   for (const rpc::NodeId node : ListDrainingNodes()) {
     if (!IsDrained(node)) continue;
@@ -154,7 +154,7 @@ std::vector<rpc::NodeId> Recovery::ListRetirableNodes() const {
   return nodes;
 }
 
-bool Recovery::IsPlacementOutdated() {
+bool EpochStarter::IsPlacementOutdated() {
   if (has_new_drain_ || replanner_.CanMoveShards(mover_.IsMoveComplete()) || membership_.HasJoiningNode() ||
       shard_moves_.IsSwitchDue(*state_.topology, term_.GetTime(), membership_.GetHeartbeatInterval())) {
     return true;
@@ -162,14 +162,14 @@ bool Recovery::IsPlacementOutdated() {
   return !ListRetirableNodes().empty() || domains_.IsPlacementOutdated(term_.GetTime());
 }
 
-rpc::NodeId Recovery::GetNodeByName(const std::string& name) const {
+rpc::NodeId EpochStarter::GetNodeByName(const std::string& name) const {
   const rpc::NodeId node = state_.topology->FindNode(name);
   if (node == rpc::kNoNode) throw Error(ErrorCode::kInvalid, "no node is named '{}'", name);
   return node;
 }
 
-Task<> Recovery::DrainNode(std::string name, uint32_t min_copy_count,
-                           std::function<void()> require_headroom) {
+Task<> EpochStarter::DrainNode(std::string name, uint32_t min_copy_count,
+                               std::function<void()> require_headroom) {
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     const rpc::NodeId node = GetNodeByName(name);
     pb::Placement placement = state_.topology->GetPlacement();
@@ -206,8 +206,8 @@ Task<> Recovery::DrainNode(std::string name, uint32_t min_copy_count,
   });
 }
 
-Task<> Recovery::UndrainNode(std::string name, Duration request_time,
-                             std::function<void(uint64_t)> require_memory) {
+Task<> EpochStarter::UndrainNode(std::string name, Duration request_time,
+                                 std::function<void(uint64_t)> require_memory) {
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     pb::Placement placement = state_.topology->GetPlacement();
     pb::Member& member = *placement.mutable_members(static_cast<int>(GetNodeByName(name)));
@@ -234,7 +234,7 @@ Task<> Recovery::UndrainNode(std::string name, Duration request_time,
   });
 }
 
-void Recovery::BuildPlacement(Transaction& transaction) {
+void EpochStarter::BuildPlacement(Transaction& transaction) {
   if (!membership_.HasQuorum()) throw Error(ErrorCode::kTryAgain, "too few nodes respond");
   const bool is_new = !state_.topology;
   pb::Placement placement = is_new ? CreatePlacement(term_.GetConfig()) : state_.topology->GetPlacement();
@@ -281,7 +281,7 @@ void Recovery::BuildPlacement(Transaction& transaction) {
   });
 }
 
-pb::StepRequest::Configure Recovery::CreateConfiguration(const rpc::Topology& topology) const {
+pb::StepRequest::Configure EpochStarter::CreateConfiguration(const rpc::Topology& topology) const {
   pb::StepRequest::Configure configuration;
   *configuration.mutable_placement() = topology.GetPlacement();
   for (const pb::Plan* plan : topology.ListPlansWithNext())
@@ -289,14 +289,14 @@ pb::StepRequest::Configure Recovery::CreateConfiguration(const rpc::Topology& to
   return configuration;
 }
 
-void Recovery::AddPlacement(const pb::HeartbeatRequest& request, pb::HeartbeatReply& reply) const {
+void EpochStarter::AddPlacement(const pb::HeartbeatRequest& request, pb::HeartbeatReply& reply) const {
   if (membership_.IsLive(request.member()) || request.epoch() >= state_.topology->GetEpoch()) return;
   pb::StepRequest::Configure configuration = CreateConfiguration(*state_.topology);
   reply.mutable_placement()->Swap(configuration.mutable_placement());
   reply.mutable_region_maps()->Swap(configuration.mutable_region_maps());
 }
 
-Task<> Recovery::StartEpoch() {
+Task<> EpochStarter::StartEpoch() {
   const bool is_planned = phases_.GetPhase() != Phase::kRecover && replanner_.HasShardsToMove();
   phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRecover, "the metadata store");
   co_await term_.CommitTransaction([&](Transaction& transaction) { BuildPlacement(transaction); });

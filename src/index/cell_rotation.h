@@ -1,4 +1,4 @@
-// An orthogonal map that turns a cluster's own principal components into the leading coordinates.
+// An orthogonal map that turns a cell's own principal components into the leading coordinates.
 #pragma once
 
 #include <algorithm>
@@ -22,7 +22,7 @@ inline size_t GetComponentRank(size_t axis) {
 
 // The map is a product of one Householder reflection per component, so its size and its cost per point are
 // linear in the width of the points.
-class ClusterRotation {
+class CellRotation {
  public:
   // A larger sample barely improves the components.
   static constexpr size_t kSampleSize = 1024;
@@ -30,15 +30,14 @@ class ClusterRotation {
   static size_t GetComponentCount(size_t width) { return std::min<size_t>(width, width <= 64 ? 16 : 32); }
   // Fits the components of the row-major `points`, which have the width of `center`. Returns nothing unless a
   // bounding box would cover clearly more of their variance after the rotation than before it.
-  static std::optional<ClusterRotation> FitPoints(std::span<const float> points,
-                                                  std::span<const float> center);
+  static std::optional<CellRotation> FitPoints(std::span<const float> points, std::span<const float> center);
 
   const BoxVariances& GetBoxVariances() const { return box_variances_; }
   // Rotates point - center in float64, and rounds each coordinate to float32 once.
   void RotateResidual(const float* point, const float* center, float* residual) const;
 
  private:
-  ClusterRotation() = default;
+  CellRotation() = default;
 
   size_t width_ = 0;
   BoxVariances box_variances_ = {};
