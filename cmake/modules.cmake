@@ -1,3 +1,6 @@
+# With CMAKE_UNITY_BUILD, eight files share a translation unit. So file-local names must be unique within a module,
+# and each test file has a namespace named after the file.
+
 # add_module_tests(<name> <library>) builds the *_test.cc below the current directory as the executable <name>_test.
 function(add_module_tests name library)
   file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
@@ -26,6 +29,7 @@ function(add_module name)
   if(benchmark_sources)
     add_executable(${name}_benchmark ${benchmark_sources})
     target_link_libraries(${name}_benchmark PRIVATE snapknn_${name} benchmark::benchmark_main)
+    set_target_properties(${name}_benchmark PROPERTIES UNITY_BUILD OFF)
   endif()
 endfunction()
 
@@ -44,5 +48,6 @@ function(add_proto_sources name)
     COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory} ${proto_files}
     DEPENDS ${proto_files})
   target_sources(snapknn_${name} PRIVATE ${generated_files})
+  set_source_files_properties(${generated_files} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   target_include_directories(snapknn_${name} SYSTEM PUBLIC ${generated_directory})
 endfunction()

@@ -1,7 +1,8 @@
 # Journal
 
-`design/` has one entry per design decision, with the options, their measurements and the failed attempts. `fixes/` has
-one per fault, by area. An entry describes the code of its time; [docs/](../docs) describes the current release.
+`design/` has one entry per design decision, with the options, their measurements and the failed attempts.
+`fixes/` has one per fault, by area. An entry describes the code of its time;
+[docs/](../docs) describes the current release.
 `python3 tools/write_journal_index.py` writes this index.
 
 ## design

@@ -9,7 +9,7 @@
 
 #include "base/system_runtime.h"
 
-namespace snapknn {
+namespace snapknn::async_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -220,4 +220,4 @@ TEST(AsyncShutdownTest, DestroyingTheEventLoopDestroysSuspendedCoroutines) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::async_test

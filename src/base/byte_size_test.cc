@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::byte_size_test {
 namespace {
 
 TEST(ByteSizeTest, ParsesDecimalAndBinaryUnits) {
@@ -26,4 +26,4 @@ TEST(ByteSizeTest, FormatsInTheLargestUnit) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::byte_size_test

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 
-namespace snapknn {
+namespace snapknn::directory_lock_test {
 namespace {
 
 TEST(DirectoryLockTest, TimesOutOnlyWhileAnotherInstanceExists) {
@@ -20,4 +20,4 @@ TEST(DirectoryLockTest, TimesOutOnlyWhileAnotherInstanceExists) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::directory_lock_test

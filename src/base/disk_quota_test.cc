@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "base/posix_file_system.h"
 
-namespace snapknn {
+namespace snapknn::disk_quota_test {
 namespace {
 
 constexpr uint64_t kMebibyte = 1 << 20;
@@ -40,4 +40,4 @@ TEST_F(DiskQuotaTest, ExistingFilesAreKeptAndCounted) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::disk_quota_test

@@ -70,7 +70,7 @@ extern "C" int fsync(int descriptor) {
 }
 // NOLINTEND(readability-identifier-naming,readability-inconsistent-declaration-parameter-name)
 
-namespace snapknn {
+namespace snapknn::posix_file_system_test {
 namespace {
 
 using testing::ElementsAre;
@@ -228,4 +228,4 @@ TEST_F(PosixFileSystemTest, FailedWriteKeepsThePreviousContents) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::posix_file_system_test

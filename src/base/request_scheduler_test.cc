@@ -7,7 +7,7 @@
 
 #include "base/system_runtime.h"
 
-namespace snapknn {
+namespace snapknn::request_scheduler_test {
 namespace {
 
 class RequestSchedulerTest : public testing::Test {
@@ -55,4 +55,4 @@ TEST_F(RequestSchedulerTest, DeferredWorkStartsOneRequestEvenIfItsSliceHasEnded)
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::request_scheduler_test

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <thread>
 
-namespace snapknn {
+namespace snapknn::scheduling_test {
 namespace {
 
 int GetThreadNiceness() { return getpriority(PRIO_PROCESS, gettid()); }
@@ -27,4 +27,4 @@ TEST(SchedulingTest, NicenessIsRelativeCappedAndPerThread) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::scheduling_test

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <map>
 
-namespace snapknn {
+namespace snapknn::system_limits_test {
 namespace {
 
 // `files` maps paths below /sys/fs/cgroup to their contents.
@@ -50,4 +50,4 @@ TEST(SystemLimitsTest, NegativeQuotaMeansNoLimit) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::system_limits_test

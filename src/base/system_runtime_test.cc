@@ -7,7 +7,7 @@
 #include <latch>
 #include <thread>
 
-namespace snapknn {
+namespace snapknn::system_runtime_test {
 namespace {
 
 class SystemRuntimeTest : public ::testing::Test {
@@ -115,4 +115,4 @@ TEST_F(SystemRuntimeTest, CountsOnlyTheComputePoolsJobsAndCpuTime) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::system_runtime_test

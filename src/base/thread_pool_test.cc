@@ -7,7 +7,7 @@
 #include <set>
 #include <stdexcept>
 
-namespace snapknn {
+namespace snapknn::thread_pool_test {
 namespace {
 
 TEST(ThreadPoolTest, NestedCallsRunEveryTaskOnce) {
@@ -72,4 +72,4 @@ TEST(ThreadPoolTest, DestructorWaitsForARunningJob) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::thread_pool_test

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 
-namespace snapknn::cli {
+namespace snapknn::cli::config_flags_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -51,4 +51,4 @@ TEST(ConfigFlagsTest, ErrorNamesTheFlagAndValue) {
 }
 
 }  // namespace
-}  // namespace snapknn::cli
+}  // namespace snapknn::cli::config_flags_test

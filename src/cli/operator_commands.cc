@@ -21,7 +21,7 @@ namespace {
 
 constexpr auto kDrainPollPeriod = std::chrono::milliseconds(250);
 
-struct Flags {
+struct OperatorFlags {
   client::ClientOptions connection;
   bool prints_json = false;
   verify::VerifyOptions verify{.seed = std::random_device()()};
@@ -31,12 +31,12 @@ struct Flags {
   std::chrono::milliseconds snapshot_interval{};
 };
 
-void RunStatus(client::Client& client, const Flags& flags) {
+void RunStatus(client::Client& client, const OperatorFlags& flags) {
   fmt::print("{}", flags.prints_json ? client.GetStatusJson(/*probes_members=*/true) + '\n'
                                      : FormatStatus(client.GetStatus(/*probes_members=*/true)));
 }
 
-void RunVerify(client::Client&, const Flags& flags) {
+void RunVerify(client::Client&, const OperatorFlags& flags) {
   ThreadPool pool(flags.thread_count);
   fmt::print(stderr, "sampling with --seed {}\n", flags.verify.seed);
   const auto [record, verified_user_count] = verify::VerifyCluster(flags.connection, flags.verify, pool);
@@ -44,7 +44,7 @@ void RunVerify(client::Client&, const Flags& flags) {
              record.snapshot(), verified_user_count, record.user_count(), record.item_count());
 }
 
-void RunDrain(client::Client& client, const Flags& flags) {
+void RunDrain(client::Client& client, const OperatorFlags& flags) {
   pb::AdminRequest request;
   request.set_drain_node(flags.node_name);
   request.set_drain_copy_count(flags.copy_count);
@@ -79,21 +79,21 @@ void RunDrain(client::Client& client, const Flags& flags) {
   fmt::print("{} has left the cluster, and its process can be stopped\n", flags.node_name);
 }
 
-void RunUndrain(client::Client& client, const Flags& flags) {
+void RunUndrain(client::Client& client, const OperatorFlags& flags) {
   pb::AdminRequest request;
   request.set_undrain_node(flags.node_name);
   client.RunAdminAction(request);
   fmt::print("{} is a member, and will hold data until it is drained again\n", flags.node_name);
 }
 
-void RunReplan(client::Client& client, const Flags&) {
+void RunReplan(client::Client& client, const OperatorFlags&) {
   pb::AdminRequest request;
   request.set_replan(true);
   client.RunAdminAction(request);
   fmt::print("the replan is requested, and runs between rounds\n");
 }
 
-void RunSet(client::Client& client, const Flags& flags) {
+void RunSet(client::Client& client, const OperatorFlags& flags) {
   pb::AdminRequest request;
   request.set_snapshot_interval_ms(flags.snapshot_interval.count());
   client.RunAdminAction(request);
@@ -104,7 +104,7 @@ void RunSet(client::Client& client, const Flags& flags) {
 
 void AddOperatorCommands(CLI::App& app) {
   AddFeedCommands(app);
-  std::shared_ptr<Flags> flags;
+  std::shared_ptr<OperatorFlags> flags;
   const auto add_command = [&](const char* name, const char* description, auto run) {
     return AddClientCommand(app, name, description, flags, run);
   };

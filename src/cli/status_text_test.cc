@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace snapknn::cli {
+namespace snapknn::cli::status_text_test {
 namespace {
 
 TEST(StatusTextTest, ShowsProgressAndProblems) {
@@ -45,4 +45,4 @@ TEST(StatusTextTest, ShowsVersionsSpilledBytesAndMetadataMembers) {
 }
 
 }  // namespace
-}  // namespace snapknn::cli
+}  // namespace snapknn::cli::status_text_test

@@ -10,17 +10,17 @@
 namespace snapknn::index {
 namespace {
 
-constexpr size_t kPanelWidth = 16;
+constexpr size_t kCellPanelWidth = 16;
 constexpr size_t kMaxComponentCount = 32;
 
-// Writes the product of a column-major matrix and `inputs`. Both counts are multiples of kPanelWidth.
+// Writes the product of a column-major matrix and `inputs`. Both counts are multiples of kCellPanelWidth.
 [[gnu::always_inline]] inline void MultiplyVector(const double* matrix, size_t output_count,
                                                   size_t input_count, const double* inputs, double* outputs) {
 #pragma clang fp contract(fast)
-  using Panel [[gnu::vector_size(kPanelWidth * sizeof(double)), gnu::aligned(8)]] = double;
+  using Panel [[gnu::vector_size(kCellPanelWidth * sizeof(double)), gnu::aligned(8)]] = double;
   // Independent sums hide the latency of the additions, and this many fit in AVX2's registers.
   constexpr size_t kSumCount = 2;
-  for (size_t output = 0; output < output_count; output += kPanelWidth) {
+  for (size_t output = 0; output < output_count; output += kCellPanelWidth) {
     Panel sums[kSumCount] = {};
     for (size_t first = 0; first < input_count; first += kSumCount) {
 #pragma unroll
@@ -35,7 +35,7 @@ constexpr size_t kMaxComponentCount = 32;
 [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] void ReflectResidual(
     const float* point, const float* center, size_t width, std::span<const double> input_factor,
     const double* output_factor, float* __restrict residual) {
-  const size_t padded_width = RoundUp(width, kPanelWidth);
+  const size_t padded_width = RoundUp(width, kCellPanelWidth);
   const size_t rank = input_factor.size() / padded_width;
   alignas(64) double values[kernel::kMaxPointWidth];
   alignas(64) double products[kMaxComponentCount];
@@ -100,8 +100,8 @@ std::optional<CellRotation> CellRotation::FitPoints(std::span<const float> point
   rotation.width_ = width;
   for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis)
     rotation.box_variances_[axis] = std::max(coordinates.col(axis).squaredNorm() / variance, 1e-6F);
-  const size_t rank = RoundUp(count, kPanelWidth);
-  const size_t padded_width = RoundUp(width, kPanelWidth);
+  const size_t rank = RoundUp(count, kCellPanelWidth);
+  const size_t padded_width = RoundUp(width, kCellPanelWidth);
   rotation.input_factor_.resize(rank * padded_width, 0);
   rotation.output_factor_.resize(rank * padded_width, 0);
   Eigen::Map<Eigen::MatrixXd> inputs(rotation.input_factor_.data(), rank, padded_width);

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-namespace snapknn::index {
+namespace snapknn::index::cell_rotation_test {
 namespace {
 
 constexpr size_t kRowCount = CellRotation::kSampleSize;
@@ -71,4 +71,4 @@ TEST(CellRotationTest, RejectsIsotropicAndIdenticalPoints) {
 }
 
 }  // namespace
-}  // namespace snapknn::index
+}  // namespace snapknn::index::cell_rotation_test

@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace snapknn::index {
+namespace snapknn::index::centroid_training_test {
 namespace {
 
 constexpr uint32_t kDimension = 32;
@@ -38,4 +38,4 @@ TEST(CentroidTrainingTest, KeepsAllCentersIfTheRadiusShrinksEvenly) {
 }
 
 }  // namespace
-}  // namespace snapknn::index
+}  // namespace snapknn::index::centroid_training_test

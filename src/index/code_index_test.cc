@@ -5,7 +5,7 @@
 
 #include "testing/test_vectors.h"
 
-namespace snapknn::index {
+namespace snapknn::index::code_index_test {
 namespace {
 
 constexpr Space kSpace{16, Metric::kL2};
@@ -189,4 +189,4 @@ TEST_F(CodeIndexTest, SortsTheLeavesThatSlowTheScansWithinABudget) {
 }
 
 }  // namespace
-}  // namespace snapknn::index
+}  // namespace snapknn::index::code_index_test

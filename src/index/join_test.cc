@@ -10,7 +10,7 @@
 #include "index/versioned_item_index.h"
 #include "testing/test_vectors.h"
 
-namespace snapknn::index {
+namespace snapknn::index::join_test {
 namespace {
 
 using Lists = std::map<uint64_t, std::vector<Neighbor>>;
@@ -491,4 +491,4 @@ TEST(JoinPruningTest, PrunesInsideClustersThatHaveGrownSinceTheFit) {
 }
 
 }  // namespace
-}  // namespace snapknn::index
+}  // namespace snapknn::index::join_test

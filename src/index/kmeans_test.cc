@@ -8,7 +8,7 @@
 
 #include "base/thread_pool.h"
 
-namespace snapknn::index {
+namespace snapknn::index::kmeans_test {
 namespace {
 
 TEST(KMeansTest, SeparatesClustersAtAnyScaleAndOffset) {
@@ -43,4 +43,4 @@ TEST(KMeansTest, DoesNotDependOnThreadCount) {
 }
 
 }  // namespace
-}  // namespace snapknn::index
+}  // namespace snapknn::index::kmeans_test

@@ -8,7 +8,7 @@
 #include "base/mutex.h"
 #include "base/thread_pool.h"
 
-namespace snapknn::index {
+namespace snapknn::index::row_table_test {
 namespace {
 
 constexpr ViewSet kStaged = GetViewBit(kCurrentView);
@@ -98,4 +98,4 @@ TEST_F(RowTableTest, FirstRangeHasTheSmallestIdOfASlidingWindow) {
 }
 
 }  // namespace
-}  // namespace snapknn::index
+}  // namespace snapknn::index::row_table_test

@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace snapknn::index {
+namespace snapknn::index::selection_test {
 namespace {
 
 TEST(SelectionTest, MovesTheSmallestValuesToTheFront) {
@@ -23,4 +23,4 @@ TEST(SelectionTest, MovesTheSmallestValuesToTheFront) {
 }
 
 }  // namespace
-}  // namespace snapknn::index
+}  // namespace snapknn::index::selection_test

@@ -6,7 +6,7 @@
 #include "testing/memory_scratch_file.h"
 #include "testing/test_vectors.h"
 
-namespace snapknn::index {
+namespace snapknn::index::vector_read_test {
 namespace {
 
 constexpr uint32_t kDimension = 16;
@@ -125,4 +125,4 @@ INSTANTIATE_TEST_SUITE_P(AllMetrics, VectorReadTest,
                          testing::Values(Metric::kL2, Metric::kInnerProduct, Metric::kCosine));
 
 }  // namespace
-}  // namespace snapknn::index
+}  // namespace snapknn::index::vector_read_test

@@ -7,7 +7,7 @@
 #include "testing/memory_scratch_file.h"
 #include "testing/test_vectors.h"
 
-namespace snapknn::index {
+namespace snapknn::index::versioned_item_index_test {
 namespace {
 
 using Items = std::map<uint64_t, std::vector<float>>;
@@ -150,4 +150,4 @@ INSTANTIATE_TEST_SUITE_P(AllShapes, VersionedItemIndexTest,
                                           testing::Range<int>(0, kShapeCount)));
 
 }  // namespace
-}  // namespace snapknn::index
+}  // namespace snapknn::index::versioned_item_index_test

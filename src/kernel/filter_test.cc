@@ -10,7 +10,7 @@
 
 #include "kernel/quantize.h"
 
-namespace snapknn::kernel {
+namespace snapknn::kernel::filter_test {
 namespace {
 
 enum class Signs : uint8_t { kRandom, kPositive, kNegative };
@@ -238,4 +238,4 @@ TEST(FilterTest, SelectsTheQueriesNearABox) {
 }
 
 }  // namespace
-}  // namespace snapknn::kernel
+}  // namespace snapknn::kernel::filter_test

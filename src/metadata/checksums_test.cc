@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::checksums_test {
 namespace {
 
 TEST(ChecksumsTest, TransactionsKeepTheChecksumOfTheRemainingRows) {
@@ -40,4 +40,4 @@ TEST(ChecksumsTest, EarlierValueIsRefusedUnlessAnOlderReleaseHasWrittenTheHead) 
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::checksums_test

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::commit_witness_test {
 namespace {
 
 using Ids = std::vector<uint64_t>;
@@ -121,4 +121,4 @@ TEST_F(CommitWitnessTest, WrongRevisionOfOneMemberHidesNoLaterCommit) {
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::commit_witness_test

@@ -11,7 +11,7 @@
 #include <boost/asio/use_future.hpp>
 #include <boost/asio/write.hpp>
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::http_connection_test {
 namespace {
 
 namespace asio = boost::asio;
@@ -42,4 +42,4 @@ TEST(HttpConnectionTest, DownloadMayOutlastItsTimeoutWhileBytesArrive) {
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::http_connection_test

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::page_cursor_test {
 namespace {
 
 TEST(PageCursorTest, ReadsLargeRowsAfterManySmallRowsInFewSmallPages) {
@@ -35,4 +35,4 @@ TEST(PageCursorTest, ReadsLargeRowsAfterManySmallRowsInFewSmallPages) {
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::page_cursor_test

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 
-namespace snapknn::net {
+namespace snapknn::net::address_test {
 namespace {
 
 TEST(AddressTest, RoundTrips) {
@@ -32,4 +32,4 @@ TEST(AddressTest, OnlyLoopbackListenersMayBeUnsecured) {
 }
 
 }  // namespace
-}  // namespace snapknn::net
+}  // namespace snapknn::net::address_test

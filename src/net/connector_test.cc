@@ -9,7 +9,7 @@
 
 #include "net/resolver.h"
 
-namespace snapknn::net {
+namespace snapknn::net::connector_test {
 namespace {
 
 namespace asio = boost::asio;
@@ -140,4 +140,4 @@ TEST_F(ConnectorTest, StopsWaitingForAQueryOnRequest) {
 }
 
 }  // namespace
-}  // namespace snapknn::net
+}  // namespace snapknn::net::connector_test

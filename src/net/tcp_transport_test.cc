@@ -8,7 +8,7 @@
 #include "base/system_runtime.h"
 #include "net/tls.h"
 
-namespace snapknn::net {
+namespace snapknn::net::tcp_transport_test {
 namespace {
 
 namespace asio = boost::asio;
@@ -343,4 +343,4 @@ TEST(PayloadBufferTest, CombinesDirectAndCopiedReadsOfAnySize) {
 }
 
 }  // namespace
-}  // namespace snapknn::net
+}  // namespace snapknn::net::tcp_transport_test

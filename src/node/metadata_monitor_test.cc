@@ -6,7 +6,7 @@
 
 #include "testing/manual_runtime.h"
 
-namespace snapknn::node {
+namespace snapknn::node::metadata_monitor_test {
 namespace {
 
 using metadata::MemberHealth;
@@ -89,4 +89,4 @@ TEST_F(MetadataMonitorTest, DiscardsAnOldFailure) {
 }
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::metadata_monitor_test

@@ -10,7 +10,7 @@
 #include "tools/workload/storm_source.h"
 #include "tools/workload/synthetic_source.h"
 
-namespace snapknn::partition {
+namespace snapknn::partition::planner_test {
 namespace {
 
 constexpr Space kSpace;
@@ -260,4 +260,4 @@ TEST(PlannerTest, PlanDoesNotDependOnTheThreadCount) {
 }
 
 }  // namespace
-}  // namespace snapknn::partition
+}  // namespace snapknn::partition::planner_test

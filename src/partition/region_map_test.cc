@@ -12,7 +12,7 @@
 #include "partition/planner.h"
 #include "tools/workload/random_stream.h"
 
-namespace snapknn::partition {
+namespace snapknn::partition::region_map_test {
 namespace {
 
 using Vector = std::vector<float>;
@@ -208,4 +208,4 @@ TEST(RegionMapTest, ParseRefusesDamagedBytes) {
 }
 
 }  // namespace
-}  // namespace snapknn::partition
+}  // namespace snapknn::partition::region_map_test

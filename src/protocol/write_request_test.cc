@@ -6,7 +6,7 @@
 #include "base/large_strings.h"
 #include "protocol/records.h"
 
-namespace snapknn {
+namespace snapknn::write_request_test {
 namespace {
 
 TEST(WriteRequestTest, NamesTheFirstRepeatedIdOfALargeRequest) {
@@ -38,4 +38,4 @@ TEST(WriteRequestTest, BatchKeepsEveryFieldOfSmallAndLargeRequests) {
 }
 
 }  // namespace
-}  // namespace snapknn
+}  // namespace snapknn::write_request_test

@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-namespace snapknn::row_store {
+namespace snapknn::row_store::id_table_test {
 namespace {
 
 TEST(IdTableTest, EqualsAMapWhileItGrowsAndShrinks) {
@@ -64,4 +64,4 @@ TEST(IdTableTest, StripesSpreadTheirRehashesOverTheGrowth) {
 }
 
 }  // namespace
-}  // namespace snapknn::row_store
+}  // namespace snapknn::row_store::id_table_test

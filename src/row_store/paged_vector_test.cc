@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::row_store {
+namespace snapknn::row_store::paged_vector_test {
 namespace {
 
 TEST(PagedVectorTest, KeepsItsValuesAndNeverMovesAFullPage) {
@@ -19,4 +19,4 @@ TEST(PagedVectorTest, KeepsItsValuesAndNeverMovesAFullPage) {
 }
 
 }  // namespace
-}  // namespace snapknn::row_store
+}  // namespace snapknn::row_store::paged_vector_test

@@ -9,7 +9,7 @@
 #include "base/thread_pool.h"
 #include "testing/memory_scratch_file.h"
 
-namespace snapknn::row_store {
+namespace snapknn::row_store::row_store_test {
 namespace {
 
 constexpr size_t kChunkRowCount = 16;
@@ -321,4 +321,4 @@ TEST(ScratchFileTest, ReportsAMissingDirectoryAndAShortRead) {
 }
 
 }  // namespace
-}  // namespace snapknn::row_store
+}  // namespace snapknn::row_store::row_store_test

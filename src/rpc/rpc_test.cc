@@ -5,7 +5,7 @@
 #include "base/system_runtime.h"
 #include "rpc/backpressure.h"
 
-namespace snapknn::rpc {
+namespace snapknn::rpc::rpc_test {
 namespace {
 
 class MockTransport : public net::Transport {
@@ -64,4 +64,4 @@ TEST(RpcTest, RequestsBeyondTheBudgetAreRepeatedUntilTheyFit) {
 }
 
 }  // namespace
-}  // namespace snapknn::rpc
+}  // namespace snapknn::rpc::rpc_test

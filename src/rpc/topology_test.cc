@@ -4,7 +4,7 @@
 
 #include <map>
 
-namespace snapknn::rpc {
+namespace snapknn::rpc::topology_test {
 namespace {
 
 using testing::ElementsAre;
@@ -84,4 +84,4 @@ TEST(TopologyTest, KeepsTheOwnersUntilANextPlanWithTheSameRegionsReplacesThePlan
 }
 
 }  // namespace
-}  // namespace snapknn::rpc
+}  // namespace snapknn::rpc::topology_test

@@ -4,7 +4,7 @@
 
 #include <set>
 
-namespace snapknn::segments {
+namespace snapknn::segments::copy_ring_test {
 namespace {
 
 using rpc::NodeId;
@@ -51,4 +51,4 @@ TEST(CopyRingTest, SkipsFullNodesWithinSixteenSuccessors) {
 }
 
 }  // namespace
-}  // namespace snapknn::segments
+}  // namespace snapknn::segments::copy_ring_test

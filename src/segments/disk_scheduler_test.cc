@@ -6,7 +6,7 @@
 
 #include "base/system_runtime.h"
 
-namespace snapknn::segments {
+namespace snapknn::segments::disk_scheduler_test {
 namespace {
 
 constexpr uint64_t kLargeByteCount = uint64_t{1} << 40;
@@ -46,4 +46,4 @@ TEST_F(DiskSchedulerTest, ABackgroundJobWaitsForForegroundJobsButDoesNotStarve) 
 }
 
 }  // namespace
-}  // namespace snapknn::segments
+}  // namespace snapknn::segments::disk_scheduler_test

@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace snapknn::segments {
+namespace snapknn::segments::inventory_test {
 namespace {
 
 TEST(InventoryTest, DifferenceIsExactAtEveryRangeBoundary) {
@@ -42,4 +42,4 @@ TEST(InventoryTest, ReplyListsOnlyTheRangesThatDiffer) {
 }
 
 }  // namespace
-}  // namespace snapknn::segments
+}  // namespace snapknn::segments::inventory_test

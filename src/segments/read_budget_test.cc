@@ -4,7 +4,7 @@
 
 #include "base/system_runtime.h"
 
-namespace snapknn::segments {
+namespace snapknn::segments::read_budget_test {
 namespace {
 
 TEST(ReadBudgetTest, ReadsWaitUntilEarlierRepliesAreSent) {
@@ -31,4 +31,4 @@ TEST(ReadBudgetTest, ReadsWaitUntilEarlierRepliesAreSent) {
 }
 
 }  // namespace
-}  // namespace snapknn::segments
+}  // namespace snapknn::segments::read_budget_test

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 
-namespace snapknn::segments {
+namespace snapknn::segments::segment_format_test {
 namespace {
 
 constexpr SegmentId kId{7, 0xfedcba9876543210};
@@ -75,4 +75,4 @@ TEST(SegmentFormatTest, VerifierChecksPartsOfAnySize) {
 }
 
 }  // namespace
-}  // namespace snapknn::segments
+}  // namespace snapknn::segments::segment_format_test

@@ -4,7 +4,7 @@
 
 #include "testing/manual_runtime.h"
 
-namespace snapknn::server {
+namespace snapknn::server::arrival_time_test {
 namespace {
 
 // Runs the clock's timer only when a test says so.
@@ -80,4 +80,4 @@ TEST_F(ArrivalTimeTest, AStreamThatNeverDrainsIsAtMostTwiceAsOldAsItsWait) {
 }
 
 }  // namespace
-}  // namespace snapknn::server
+}  // namespace snapknn::server::arrival_time_test

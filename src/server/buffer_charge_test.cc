@@ -5,7 +5,7 @@
 #include "testing/fake_service.h"
 #include "testing/manual_runtime.h"
 
-namespace snapknn::server {
+namespace snapknn::server::buffer_charge_test {
 namespace {
 
 constexpr size_t kLimitBytes = 16 << 20;
@@ -170,4 +170,4 @@ TEST_F(BufferChargeTest, ARetryPrecedesRequestsThatArrivedAfterItsRefusal) {
 }
 
 }  // namespace
-}  // namespace snapknn::server
+}  // namespace snapknn::server::buffer_charge_test

@@ -1,7 +1,7 @@
 // Checks faults that occur while a new cluster waits for its nodes.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::cluster_creation_test {
 namespace {
 
 class ClusterCreationTest : public ClusterFixture {
@@ -46,4 +46,4 @@ TEST_P(ClusterCreationTest, StartsWhileANodeIsUnreachable) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ClusterCreationTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::cluster_creation_test

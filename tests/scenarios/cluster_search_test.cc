@@ -2,7 +2,7 @@
 
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::cluster_search_test {
 namespace {
 
 TEST(ClusterSearchTest, CountsTheExclusionsOfAUserOncePerNode) {
@@ -75,4 +75,4 @@ TEST_P(SearchInPartsTest, KeepsTheFinishedPartsWhenASnapshotIsPublished) {
 INSTANTIATE_TEST_SUITE_P(Seeds, SearchInPartsTest, testing::Range(0, 2));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::cluster_search_test

@@ -5,7 +5,7 @@
 #include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::coordinator_memory_test {
 namespace {
 
 using testing::StartsWith;
@@ -91,4 +91,4 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ChangeRecordMemoryTest, testing::Values(0));
 INSTANTIATE_TEST_SUITE_P(Seeds, CoordinatorMemoryTest, testing::Values(0));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::coordinator_memory_test

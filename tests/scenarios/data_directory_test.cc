@@ -6,7 +6,7 @@
 #include "segments/segment_format.h"
 #include "simulation/disk.h"
 
-namespace snapknn::node {
+namespace snapknn::node::data_directory_test {
 namespace {
 
 using testing::ElementsAre;
@@ -50,4 +50,4 @@ TEST_F(DataDirectoryTest, NeedsTheRevisionToIdentifyDataWithoutAMarker) {
 }
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::data_directory_test

@@ -1,7 +1,7 @@
 // Checks that the disks of a running cluster fill evenly.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::disk_skew_test {
 namespace {
 
 class DiskSkewTest : public ClusterFixture {
@@ -85,4 +85,4 @@ TEST_P(DiskSkewTest, RepairsBesideAnEmptyDiskThatFailsEveryWrite) {
 INSTANTIATE_TEST_SUITE_P(Seeds, DiskSkewTest, testing::Range(0, 2));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::disk_skew_test

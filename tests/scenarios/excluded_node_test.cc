@@ -1,7 +1,7 @@
 // Checks that a node outside the placement still serves clients, and still erases deleted users.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::excluded_node_test {
 namespace {
 
 using testing::Contains;
@@ -118,4 +118,4 @@ TEST_P(ExcludedNodeTest, StatusReportsANodeThatCannotErase) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ExcludedNodeTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::excluded_node_test

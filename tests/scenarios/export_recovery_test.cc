@@ -3,7 +3,7 @@
 #include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::export_recovery_test {
 namespace {
 
 using testing::AnyOf;
@@ -277,4 +277,4 @@ TEST_P(ExportRecoveryTest, ShortTermsDoNotStopErasure) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ExportRecoveryTest, testing::Range(0, 2));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::export_recovery_test

@@ -2,7 +2,7 @@
 #include "base/probe.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::failover_test {
 namespace {
 
 class FailoverTest : public ClusterFixture {
@@ -152,4 +152,4 @@ TEST_P(FailoverTest, EvictsNoNodeAfterAMetadataOutage) {
 INSTANTIATE_TEST_SUITE_P(Seeds, FailoverTest, testing::Range(0, 5));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::failover_test

@@ -1,7 +1,7 @@
 // Checks the admission of items that may all belong to one region, and nodes with unequal memory limits.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::group_memory_test {
 namespace {
 
 class GroupMemoryTest : public ClusterFixture {
@@ -76,4 +76,4 @@ TEST_P(GroupMemoryTest, SmallNodeThatAnOutageNeedsGetsNoShare) {
 INSTANTIATE_TEST_SUITE_P(Seeds, GroupMemoryTest, testing::Range(0, 2));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::group_memory_test

@@ -7,7 +7,7 @@
 #include "simulation/disk.h"
 #include "testing/manual_runtime.h"
 
-namespace snapknn::node {
+namespace snapknn::node::inventory_test {
 namespace {
 
 // Holds each call until the test answers it.
@@ -94,4 +94,4 @@ TEST_F(InventoryTest, SegmentIsLostOnceACurrentInventoryLacksIt) {
 }
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::inventory_test

@@ -5,7 +5,7 @@
 #include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::list_exactness_test {
 namespace {
 
 // User i and item i have the coordinate i, so the list of user i is item i and its lower neighbor.
@@ -193,4 +193,4 @@ TEST_P(ListExactnessTest, SearchesAfterAnUpgradeStoreNoUserIdInTheMetadata) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ListExactnessTest, testing::Range(0, 2));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::list_exactness_test

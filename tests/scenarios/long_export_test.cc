@@ -1,7 +1,7 @@
 // Checks that an export outlasts the retention of the snapshot records.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::long_export_test {
 namespace {
 
 class LongExportTest : public ClusterFixture {
@@ -51,4 +51,4 @@ TEST_P(LongExportTest, KeepsItsRecordUntilTheLeaseEnds) {
 INSTANTIATE_TEST_SUITE_P(Seeds, LongExportTest, testing::Values(0));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::long_export_test

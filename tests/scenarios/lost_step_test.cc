@@ -4,7 +4,7 @@
 #include "rpc/method.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::lost_step_test {
 namespace {
 
 class LostStepTest : public ClusterFixture {
@@ -102,4 +102,4 @@ TEST(LateStepTest, StepIsRefusedOnceALaterRoundIsCommitted) {
 }
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::lost_step_test

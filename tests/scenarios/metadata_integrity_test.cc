@@ -2,7 +2,7 @@
 #include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::metadata_integrity_test {
 namespace {
 
 using testing::HasSubstr;
@@ -149,4 +149,4 @@ TEST_P(MetadataIntegrityTest, ResumesAfterATermHasStartedOnRolledBackMetadata) {
 INSTANTIATE_TEST_SUITE_P(Seeds, MetadataIntegrityTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::metadata_integrity_test

@@ -1,7 +1,7 @@
 // Checks that wrong clocks, directories and metadata lose nothing, and that the replies name them.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::misconfiguration_test {
 namespace {
 
 using testing::ContainsRegex;
@@ -113,4 +113,4 @@ TEST_P(MisconfigurationTest, LeavesTheDirectoryOfAnotherClusterUnchanged) {
 INSTANTIATE_TEST_SUITE_P(Seeds, MisconfigurationTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::misconfiguration_test

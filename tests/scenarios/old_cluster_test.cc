@@ -5,7 +5,7 @@
 #include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::old_cluster_test {
 namespace {
 
 class OldClusterTest : public ClusterFixture {
@@ -99,4 +99,4 @@ TEST_P(OldClusterTest, CheckpointsSurviveTheEpochsOfAReplan) {
 INSTANTIATE_TEST_SUITE_P(Seeds, OldClusterTest, testing::Range(0, 2));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::old_cluster_test

@@ -1,7 +1,7 @@
 // Checks what happens when a peer address leads to another process than the one that advertises it.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::peer_address_test {
 namespace {
 
 using simulation::GetNodeName;
@@ -104,4 +104,4 @@ TEST_P(PeerAddressTest, StatusNamesTheNodeThatAnswersForAMemberThatIsDown) {
 INSTANTIATE_TEST_SUITE_P(Seeds, PeerAddressTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::peer_address_test

@@ -3,7 +3,7 @@
 
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::readiness_test {
 namespace {
 
 class ReadinessTest : public ClusterFixture {
@@ -127,4 +127,4 @@ TEST_P(ReadinessTest, DrainedNodeIsNotReady) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadinessTest, testing::Range(0, 6));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::readiness_test

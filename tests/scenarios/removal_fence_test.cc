@@ -7,7 +7,7 @@
 #include "simulation/disk.h"
 #include "simulation/network.h"
 
-namespace snapknn::node {
+namespace snapknn::node::removal_fence_test {
 namespace {
 
 pb::Fence CreateFence(uint64_t term, uint64_t request_number) {
@@ -64,4 +64,4 @@ TEST(RemovalFenceTest, AcceptsALaterRemoval) {
 }
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::removal_fence_test

@@ -1,7 +1,7 @@
 // Checks that a drained node is the coordinator only while no member can be, and that it works in that role.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::retired_coordinator_test {
 namespace {
 
 class RetiredCoordinatorTest : public ClusterFixture {
@@ -149,4 +149,4 @@ TEST_P(RetiredCoordinatorTest, IsReplacedIfItsDiskHangs) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RetiredCoordinatorTest, testing::Range(0, 2));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::retired_coordinator_test

@@ -1,7 +1,7 @@
 // Checks that work which ends early does not keep a deleted user's vector in a scratch file.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::scratch_erasure_test {
 namespace {
 
 // Every row is spilled.
@@ -110,4 +110,4 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ScratchErasureTest, testing::Range(0, 2));
 INSTANTIATE_TEST_SUITE_P(Seeds, CheckpointErasureTest, testing::Range(0, 8));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::scratch_erasure_test

@@ -2,7 +2,7 @@
 // cluster's SegmentAudit fails a test at each unsafe commit or removal.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::segment_safety_test {
 namespace {
 
 using simulation::GetNodeName;
@@ -488,4 +488,4 @@ TEST_P(SegmentSafetyTest, AcceptedDrainWaitsWhileTheMajorityNeedsTheNode) {
 INSTANTIATE_TEST_SUITE_P(Seeds, SegmentSafetyTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::segment_safety_test

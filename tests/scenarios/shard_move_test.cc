@@ -4,7 +4,7 @@
 #include "base/probe.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::shard_move_test {
 namespace {
 
 using testing::Contains;
@@ -281,4 +281,4 @@ TEST_P(ErasingShardMoveTest, LoadEndsAlthoughEachAttemptOutlastsItsSegments) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ErasingShardMoveTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::shard_move_test

@@ -1,7 +1,7 @@
 // Checks the erasure of deleted users while compactions are slow.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::slow_erasure_test {
 namespace {
 
 class SlowErasureTest : public ClusterFixture {
@@ -136,4 +136,4 @@ TEST_P(SlowErasureTest, ReportsTheDelayUntilTheUsersAreErased) {
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowErasureTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::slow_erasure_test

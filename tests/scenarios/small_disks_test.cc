@@ -6,7 +6,7 @@
 
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::small_disks_test {
 namespace {
 
 using testing::Contains;
@@ -645,4 +645,4 @@ INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksDomainsTest, testing::Values(9));
 INSTANTIATE_TEST_SUITE_P(NodeCounts, SmallDisksErasureTest, testing::Values(3, 5, 12));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::small_disks_test

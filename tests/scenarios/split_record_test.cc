@@ -1,7 +1,7 @@
 // Checks writes that take several rounds.
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::split_record_test {
 namespace {
 
 class SplitRecordTest : public ClusterFixture {
@@ -64,4 +64,4 @@ TEST_P(SplitRecordTest, InspectionShowsNoPartOfARequest) {
 INSTANTIATE_TEST_SUITE_P(Seeds, SplitRecordTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::split_record_test

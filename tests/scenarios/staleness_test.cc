@@ -2,7 +2,7 @@
 #include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::staleness_test {
 namespace {
 
 using testing::StartsWith;
@@ -163,4 +163,4 @@ TEST_P(StalenessTest, ANodeWithAShorterFailureTimeoutStaysLive) {
 INSTANTIATE_TEST_SUITE_P(Seeds, StalenessTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::staleness_test

@@ -3,7 +3,7 @@
 #include "base/probe.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::stall_test {
 namespace {
 
 using testing::ContainsRegex;
@@ -509,4 +509,4 @@ TEST_P(LargeNodeStallTest, PublishesALateSnapshotBeforeAnyPlannedEpoch) {
 INSTANTIATE_TEST_SUITE_P(Seeds, LargeNodeStallTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::stall_test

@@ -2,7 +2,7 @@
 
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::status_test {
 namespace {
 
 class StatusTest : public ClusterFixture {
@@ -77,4 +77,4 @@ TEST_P(ErasureStatusTest, NamesAnOverdueErasureAndItsCauseUntilItIsComplete) {
 INSTANTIATE_TEST_SUITE_P(Seeds, ErasureStatusTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::status_test

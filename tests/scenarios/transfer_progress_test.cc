@@ -3,7 +3,7 @@
 #include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
 
-namespace snapknn::node {
+namespace snapknn::node::transfer_progress_test {
 namespace {
 
 class TransferProgressTest : public ClusterFixture {
@@ -81,4 +81,4 @@ TEST_P(TransferProgressTest, ExportOfManyDeltasWaitsForFewBackgroundJobs) {
 INSTANTIATE_TEST_SUITE_P(Seeds, TransferProgressTest, testing::Range(0, 2));
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::transfer_progress_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::simulation {
+namespace snapknn::simulation::history_test {
 namespace {
 
 using Mode = node::LookupRequest::Mode;
@@ -146,4 +146,4 @@ TEST_F(HistoryTest, RejectsALostExpiry) {
 }
 
 }  // namespace
-}  // namespace snapknn::simulation
+}  // namespace snapknn::simulation::history_test

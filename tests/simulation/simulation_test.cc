@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-namespace snapknn::simulation {
+namespace snapknn::simulation::simulation_test {
 namespace {
 
 // The second run gets other heap addresses, and so other iteration orders of Abseil's hash tables.
@@ -18,4 +18,4 @@ TEST(SimulationTest, ASeedReplaysExactly) {
 }
 
 }  // namespace
-}  // namespace snapknn::simulation
+}  // namespace snapknn::simulation::simulation_test

@@ -9,7 +9,7 @@ SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src"
 
 
 def read_layer_indexes():
-    """Maps each directory to its index in the table. A subdirectory in the column "Job" shares its parent's."""
+    """Maps each directory to its layer index. A subdirectory in the column "Job" shares its parent's."""
     table = (REPOSITORY_DIRECTORY / "docs/architecture.md").read_text().partition("## Source layout")[2]
     indexes = {}
     for names, job in re.findall(r"^\| (`.*?`) \| (.*) \|$", table, re.M):
@@ -36,7 +36,9 @@ def test_directories_include_only_later_directories():
         f"{path} includes {included}"
         for path in list_sources()
         if not path.stem.endswith(("_test", "_benchmark"))
-        for included in re.findall(r'^(?:#include|import) "(.+/.+)"', (SOURCE_DIRECTORY / path).read_text(), re.M)
+        for included in re.findall(
+            r'^(?:#include|import) "(.+/.+)"', (SOURCE_DIRECTORY / path).read_text(), re.M
+        )
         if indexes.get(str(Path(included).parent), -1) < indexes[str(path.parent)]
     ]
     assert violations == []

@@ -5,7 +5,7 @@
 #include "coordinator/placement/placement.h"
 #include "partition/planner.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::capacity_test {
 namespace {
 
 using testing::AllOf;
@@ -622,4 +622,4 @@ TEST_F(CapacityTest, CheckpointsWaitForSpace) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::capacity_test

@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::disk_balance_test {
 namespace {
 
 using rpc::NodeId;
@@ -172,4 +172,4 @@ TEST_F(DiskBalanceTest, KeepsTheOnlyNodeOfADomainFull) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::disk_balance_test

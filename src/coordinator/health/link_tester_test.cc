@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::link_tester_test {
 namespace {
 
 struct PingCounts {
@@ -54,4 +54,4 @@ TEST(LinkTesterTest, IgnoresLossThatAPeerMayCause) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::link_tester_test

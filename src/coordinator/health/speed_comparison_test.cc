@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::speed_comparison_test {
 namespace {
 
 SpeedSample CreateSample(Duration duration, double cpu_share = 0, double bytes_per_second = 0) {
@@ -96,4 +96,4 @@ TEST(SpeedComparisonTest, GivesTheDiskTestMoreTimeIfTheNodeIsShortOfCpuTime) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::speed_comparison_test

@@ -4,7 +4,7 @@
 
 #include "coordinator/placement/placement.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::log_range_test {
 namespace {
 
 TEST(LogRangeTest, ItemsOfALoadMayAllReachOneNode) {
@@ -30,4 +30,4 @@ TEST(LogRangeTest, ItemsOfALoadMayAllReachOneNode) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::log_range_test

@@ -7,7 +7,7 @@
 #include "protocol/row_counts.h"
 #include "testing/manual_clock_runtime.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::pacing_loop_test {
 namespace {
 
 using ::testing::Each;
@@ -312,4 +312,4 @@ TEST_F(PacingLoopTest, ABulkWriteStaysOnScheduleIfItsRowsBecomeMoreExpensive) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::pacing_loop_test

@@ -4,7 +4,7 @@
 
 #include <map>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::token_run_test {
 namespace {
 
 TokenRecord CreateToken(uint64_t position) {
@@ -33,4 +33,4 @@ TEST(TokenRunTest, FindsExactlyTheEncodedTokens) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::token_run_test

@@ -5,7 +5,7 @@
 #include "protocol/row_counts.h"
 #include "testing/manual_clock_runtime.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::write_pacer_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -115,4 +115,4 @@ TEST_F(WritePacerTest, RemovalsBeyondTheWrittenItemsStartARoundBeforeTheCutoff) 
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::write_pacer_test

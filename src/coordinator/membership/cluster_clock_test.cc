@@ -4,7 +4,7 @@
 
 #include <bit>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::cluster_clock_test {
 namespace {
 
 constexpr int64_t kTrueTimeMs = 1'800'000'000'000;
@@ -141,4 +141,4 @@ TEST(ClusterClockTest, ClocksThatAreWrongInTurnNeitherExpireItemsNorStartWindows
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::cluster_clock_test

@@ -4,7 +4,7 @@
 
 #include "coordinator/placement/placement.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::domain_policy_test {
 namespace {
 
 // Each node has 1 GB of memory and 10 GB of disk space. A character of a string is the domain of one node.
@@ -96,4 +96,4 @@ TEST_F(DomainPolicyTest, CopiesAreSeparateWhileTheSmallerDomainHasRoom) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::domain_policy_test

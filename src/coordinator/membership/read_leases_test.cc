@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::read_leases_test {
 namespace {
 
 pb::Placement CreatePlacementOf(std::initializer_list<uint64_t> incarnations) {
@@ -52,4 +52,4 @@ TEST(ReadLeasesTest, GrantsNothingOnceAnEvictionIsProposed) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::read_leases_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::cost_model_test {
 namespace {
 
 constexpr uint64_t kItemCount = 1'000'000;
@@ -98,4 +98,4 @@ TEST_F(CostModelTest, AnItemPaysForTheReservesThatItUsesBeforeAnyListNeedsARefil
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::cost_model_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::memory_skew_trigger_test {
 namespace {
 
 constexpr uint64_t kItemCount = 10'000;
@@ -42,4 +42,4 @@ TEST(MemorySkewTriggerTest, RequiredRowCountDoublesUntilMemoryIsEven) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::memory_skew_trigger_test

@@ -10,7 +10,7 @@
 
 #include "coordinator/placement/placement.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::partition_owners_test {
 namespace {
 
 using rpc::NodeId;
@@ -285,4 +285,4 @@ TEST(PartitionOwnersChangeTest, ReplacesAWholeLostGroupInBothPlansOfAReplan) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::partition_owners_test

@@ -4,7 +4,7 @@
 
 #include "engine/rows/partition_page.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::partition_transfer_test {
 namespace {
 
 constexpr uint32_t kNodeCount = 4;
@@ -144,4 +144,4 @@ TEST(PartitionTransferTest, ReturningPrimaryIgnoresItsPositionInAnEarlierTransfe
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::partition_transfer_test

@@ -7,7 +7,7 @@
 #include "coordinator/placement/partition_owners.h"
 #include "coordinator/placement/placement.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::placement_history_test {
 namespace {
 
 using rpc::NodeId;
@@ -92,4 +92,4 @@ TEST_P(PlacementHistoryTest, LoadsAboutOneNodesCopiesPerChange) {
 INSTANTIATE_TEST_SUITE_P(NodeCounts, PlacementHistoryTest, testing::Values(4, 12, 38, 384));
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::placement_history_test

@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "coordinator/placement/shard_moves.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::placement_test {
 namespace {
 
 std::vector<pb::Member> CreateMembers(uint32_t node_count, uint32_t domain_count) {
@@ -230,4 +230,4 @@ TEST(PlacementTest, AddsCopiesAsASingleNodeGetsPeers) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::placement_test

@@ -7,7 +7,7 @@
 
 #include "coordinator/state/shard_history.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::delta_packer_test {
 namespace {
 
 // A delta is identified by its position. `contents_` has the deltas of each segment, by its nonce.
@@ -140,4 +140,4 @@ TEST_P(DeltaPackerTest, SmallDeltasExtendATinyRunButDoNotRewriteALargerOne) {
 INSTANTIATE_TEST_SUITE_P(Seeds, DeltaPackerTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::delta_packer_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::cluster_state_test {
 namespace {
 
 // A new placement counts the segments that have no copy. A write in the same transaction must not be one of
@@ -29,4 +29,4 @@ TEST(TransactionTest, FinalEffectsSeeTheCopiesOfEveryAdoptedSegment) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::cluster_state_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::failure_scores_test {
 namespace {
 
 TEST(FailureScoresTest, ChoosesTheDestinationAfterTwoAttempts) {
@@ -36,4 +36,4 @@ TEST(FailureScoresTest, ClearsAllScoresAfterARoundWithTheChosenNode) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::failure_scores_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::progress_test {
 namespace {
 
 std::string DescribeMeter(const ProgressMeter& meter, Duration now) {
@@ -38,4 +38,4 @@ TEST(ProgressMeterTest, FollowsTheRecentRateWhileWorkIsAdded) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::progress_test

@@ -4,7 +4,7 @@
 
 #include <random>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::segment_directory_test {
 namespace {
 
 TEST(SegmentDirectoryTest, CountsEqualThoseOfAScan) {
@@ -44,4 +44,4 @@ TEST(SegmentDirectoryTest, MuchGarbageIsDividedAmongHeartbeats) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::segment_directory_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::snapshot_pins_test {
 namespace {
 
 class SnapshotPinsTest : public testing::Test {
@@ -84,4 +84,4 @@ TEST_F(SnapshotPinsTest, PinOfAnEarlierReleaseGetsOneLifetime) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::snapshot_pins_test

@@ -4,7 +4,7 @@
 
 #include "base/system_runtime.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::time_slicer_test {
 namespace {
 
 TEST(TimeSlicerTest, TimerDoesNotWaitForAllQueuedSlices) {
@@ -27,4 +27,4 @@ TEST(TimeSlicerTest, TimerDoesNotWaitForAllQueuedSlices) {
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::time_slicer_test

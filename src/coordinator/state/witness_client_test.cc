@@ -9,7 +9,7 @@
 #include "base/system_runtime.h"
 #include "coordinator/state/metadata_session.h"
 
-namespace snapknn::coordinator {
+namespace snapknn::coordinator::witness_client_test {
 namespace {
 
 TEST(WitnessSetTest, QuorumsOverlapAndEveryMajorityOfTheNodesCanCommit) {
@@ -165,4 +165,4 @@ TEST_F(WitnessClientTest, SessionNeitherRevealsNorPersistsAnUnwitnessedTermStart
 }
 
 }  // namespace
-}  // namespace snapknn::coordinator
+}  // namespace snapknn::coordinator::witness_client_test

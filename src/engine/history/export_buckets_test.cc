@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::engine {
+namespace snapknn::engine::export_buckets_test {
 namespace {
 
 constexpr uint64_t kRowCount = 400;
@@ -76,4 +76,4 @@ TEST_F(ExportBucketsTest, CursorContinuesInsideALargerBucket) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::export_buckets_test

@@ -7,7 +7,7 @@
 namespace snapknn::engine {
 namespace {
 
-constexpr Pool kPool = Pool::kBackground;
+constexpr Pool kExportPool = Pool::kBackground;
 // The event loop encodes a page in about a millisecond.
 constexpr size_t kMaxPageBytes = 2 << 20;
 constexpr Duration kMaxIdleTimeout = 1min;
@@ -51,7 +51,7 @@ Task<> ShardExporter::AddEntries(const pb::ExportRequest& request, pb::RecoveryM
     int entry_count = std::exchange(added_count, 0);
     for (size_t index = 0; index < batch.size(); ++index)
       entry_count += index == 0 || batch[index].entry != batch[index - 1].entry;
-    co_await RunJob(runtime_, kPool, [&] {
+    co_await RunJob(runtime_, kExportPool, [&] {
       for (LoadedDelta& delta : batch) buckets.AddDelta(LoadedDelta(std::move(delta)));
     });
     added_count = entry_count;
@@ -70,7 +70,7 @@ Task<std::unique_ptr<ExportBuckets>> ShardExporter::LoadBuckets(const pb::Export
   std::optional<Error> error;
   for (int added_count = 0;;) {
     if (added_count == 0) {
-      if (buckets) co_await RunJob(runtime_, kPool, [&] { buckets.reset(); });
+      if (buckets) co_await RunJob(runtime_, kExportPool, [&] { buckets.reset(); });
       size_t total_bytes = 0;
       for (const pb::RecoveryManifest::Entry& entry : manifest.entries())
         total_bytes += entry.location().segment().size();
@@ -88,7 +88,7 @@ Task<std::unique_ptr<ExportBuckets>> ShardExporter::LoadBuckets(const pb::Export
     manifest = std::move(next.GetValue());
   }
   // Freeing the buckets of a large shard would block the event loop.
-  co_await RunJob(runtime_, kPool, [&] { error ? buckets.reset() : buckets->Finish(); });
+  co_await RunJob(runtime_, kExportPool, [&] { error ? buckets.reset() : buckets->Finish(); });
   if (error) throw Error(*error);
   co_return buckets;
 }
@@ -116,7 +116,7 @@ Task<pb::ExportReply> ShardExporter::ReadPages(const pb::ExportRequest& request,
       }
     } while (reply.next_cursor() != 0);
   };
-  const auto run_job = [&] { return RunJob(runtime_, kPool, append_pages); };
+  const auto run_job = [&] { return RunJob(runtime_, kExportPool, append_pages); };
   if (request.has_cursor()) {
     co_await run_job();
   } else {
@@ -162,7 +162,7 @@ Task<> ShardExporter::DropWhenIdle(Key key, std::shared_ptr<CachedShard> cached)
                                                      : cached->expire_time - runtime_.GetMonotonicTime());
   }
   ForgetShard(key, *cached);
-  if (cached->buckets) co_await RunJob(runtime_, kPool, [&] { cached->buckets.reset(); });
+  if (cached->buckets) co_await RunJob(runtime_, kExportPool, [&] { cached->buckets.reset(); });
 }
 
 }  // namespace snapknn::engine

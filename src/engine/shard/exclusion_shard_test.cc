@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace snapknn::engine {
+namespace snapknn::engine::exclusion_shard_test {
 namespace {
 
 using testing::ElementsAre;
@@ -51,4 +51,4 @@ TEST_F(ExclusionShardTest, DeltaWithManyEditsOfOneUserKeepsOnlyTheLastRow) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::exclusion_shard_test

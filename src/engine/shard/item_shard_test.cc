@@ -9,7 +9,7 @@
 #include "protocol/records.h"
 #include "protocol/write_request.h"
 
-namespace snapknn::engine {
+namespace snapknn::engine::item_shard_test {
 namespace {
 
 TEST(ItemShardTest, FindsExactlyTheExpiredItemsWhileRowsMove) {
@@ -86,4 +86,4 @@ TEST(ItemShardTest, FindsTheItemsThatSeveralThreadsHaveInserted) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::item_shard_test

@@ -7,7 +7,7 @@
 
 #include "engine/rows/id_filter.h"
 
-namespace snapknn::engine {
+namespace snapknn::engine::neighbor_list_test {
 namespace {
 
 constexpr ListPolicy kPolicy{.k = 4, .target_length = 8};
@@ -74,4 +74,4 @@ TEST(IdFilterTest, FindsExactlyTheMembers) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::neighbor_list_test

@@ -10,7 +10,7 @@
 
 #include "base/thread_pool.h"
 
-namespace snapknn::engine {
+namespace snapknn::engine::reverse_table_test {
 namespace {
 
 TEST(ReverseTableTest, FindsEveryListThatHoldsAnItemAndFewOthers) {
@@ -117,4 +117,4 @@ TEST(ReverseTableTest, RequestsAScanIfThePairsExceedTheirLimit) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::reverse_table_test

@@ -12,7 +12,7 @@
 #include "base/probe.h"
 #include "testing/memory_scratch_file.h"
 
-namespace snapknn::engine {
+namespace snapknn::engine::user_shard_test {
 namespace {
 
 constexpr uint32_t kDimension = 3;
@@ -250,4 +250,4 @@ TEST_F(UserShardTest, ReadsACommittedRoundWhileTheNextIsWrittenAndAborted) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::user_shard_test

@@ -5,7 +5,7 @@
 
 #include "testing/single_node.h"
 
-namespace snapknn::engine {
+namespace snapknn::engine::bound_seeds_test {
 namespace {
 
 constexpr uint32_t kDimension = 24;
@@ -143,4 +143,4 @@ INSTANTIATE_TEST_SUITE_P(AllMetrics, BoundSeedsTest,
                          testing::Values(Metric::kL2, Metric::kInnerProduct, Metric::kCosine));
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::bound_seeds_test

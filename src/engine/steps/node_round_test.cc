@@ -3,7 +3,7 @@
 #include "engine/history/checkpoint_reader.h"
 #include "testing/single_node.h"
 
-namespace snapknn::engine {
+namespace snapknn::engine::node_round_test {
 namespace {
 
 constexpr Space kSpace{4, Metric::kL2};
@@ -103,4 +103,4 @@ TEST_F(NodeRoundTest, CheckpointIgnoresTheRoundsThatRunBesideIt) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::node_round_test

@@ -4,7 +4,7 @@
 
 #include "testing/single_node.h"
 
-namespace snapknn::engine {
+namespace snapknn::engine::paged_exclusions_test {
 namespace {
 
 TEST(PagedExclusionsTest, EachQueryHasAllItsIdsInOnePassOfBoundedSize) {
@@ -49,4 +49,4 @@ TEST(PagedExclusionsTest, QueriesWithoutExclusionsHaveOnePass) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::paged_exclusions_test

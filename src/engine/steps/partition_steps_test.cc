@@ -7,7 +7,7 @@
 #include "engine/steps/shard_digests.h"
 #include "testing/single_node.h"
 
-namespace snapknn::engine {
+namespace snapknn::engine::partition_steps_test {
 namespace {
 
 using index::ItemVersion;
@@ -143,4 +143,4 @@ TEST(PartitionStepsTest, DigestsAreTheSameWithAndWithoutHints) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::partition_steps_test

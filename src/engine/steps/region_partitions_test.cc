@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::engine {
+namespace snapknn::engine::region_partitions_test {
 namespace {
 
 using Role = RegionPartitions::Role;
@@ -81,4 +81,4 @@ TEST_F(RegionPartitionsTest, ReturningPartitionKeepsItsItemsButNoOutdatedBall) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::region_partitions_test

@@ -4,7 +4,7 @@
 
 #include "testing/single_node.h"
 
-namespace snapknn::engine {
+namespace snapknn::engine::scatter_step_test {
 namespace {
 
 // The position, the kind, the ID and the vector of an operation. Its order is that of the log here.
@@ -71,4 +71,4 @@ TEST(ScatterStepTest, SlicesOfAnySizeSendEachOperationOnceAndInOrder) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::scatter_step_test

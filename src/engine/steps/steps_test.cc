@@ -8,7 +8,7 @@
 #include "engine/steps/merge_step.h"
 #include "testing/single_node.h"
 
-namespace snapknn::engine {
+namespace snapknn::engine::steps_test {
 namespace {
 
 constexpr Space kSpace{1, Metric::kL2};
@@ -160,4 +160,4 @@ TEST_F(StepsTest, SplitsALargeBatchByRows) {
 }
 
 }  // namespace
-}  // namespace snapknn::engine
+}  // namespace snapknn::engine::steps_test

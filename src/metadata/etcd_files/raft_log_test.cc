@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "metadata/etcd_files/wal_file.h"
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::raft_log_test {
 namespace {
 
 using etcd::WalRecord;
@@ -155,4 +155,4 @@ TEST(RaftLogTransferTest, KeepsALogAbove2GiB) {
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::raft_log_test

@@ -5,7 +5,7 @@
 
 #include "metadata/supervisor/recovery_rules.h"
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::member_directory_test {
 namespace {
 
 class MemberDirectoryTest : public testing::Test {
@@ -59,4 +59,4 @@ TEST_F(MemberDirectoryTest, LearnerThatEndsInAnEarlierGenerationIsNoCopyOfTheClu
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::member_directory_test

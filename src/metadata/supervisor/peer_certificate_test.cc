@@ -5,7 +5,7 @@
 
 #include <memory>
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::peer_certificate_test {
 namespace {
 
 // `alternative_names` has OpenSSL's syntax, or is null for a certificate without that extension.
@@ -44,4 +44,4 @@ TEST(PeerCertificateTest, WildcardMatchesOneWholeLabel) {
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::peer_certificate_test

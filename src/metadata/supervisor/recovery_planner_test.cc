@@ -8,7 +8,7 @@
 
 #include "base/system_runtime.h"
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::recovery_planner_test {
 namespace {
 
 namespace asio = boost::asio;
@@ -60,4 +60,4 @@ TEST(RecoveryPlannerTest, StoredHeadProvesAWitnessedCommitWithoutALogEntry) {
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::recovery_planner_test

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::recovery_rules_test {
 namespace {
 
 using testing::HasSubstr;
@@ -198,4 +198,4 @@ TEST(RecoveryRulesTest, CopiesOfADatabaseDoNotOutvoteAnotherOne) {
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::recovery_rules_test

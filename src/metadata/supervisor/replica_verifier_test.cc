@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::replica_verifier_test {
 namespace {
 
 TEST(ReplicaVerifierTest, RecognizesOnlyTheComparisonReadsOfRelease040) {
@@ -20,4 +20,4 @@ TEST(ReplicaVerifierTest, RecognizesOnlyTheComparisonReadsOfRelease040) {
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::replica_verifier_test

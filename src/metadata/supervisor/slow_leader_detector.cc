@@ -11,7 +11,7 @@ constexpr int kDelayedReadsPerElectionTimeout = 60;
 constexpr int kMinDelayedReadCount = 12;
 constexpr int kMinSpeedup = 4;
 constexpr int kTransferPauseFactor = 8;  // In election timeouts.
-constexpr int kMaxBackoffExponent = 6;
+constexpr int kMaxTransferBackoffExponent = 6;
 
 }  // namespace
 
@@ -64,7 +64,7 @@ const MemberState* SlowLeaderDetector::FindSuccessor(const ClusterView& view, co
 
 void SlowLeaderDetector::RecordTransfer(Duration now) {
   next_transfer_time_ = now + GetTransferPause();
-  transfer_count_ = std::min(transfer_count_ + 1, kMaxBackoffExponent);
+  transfer_count_ = std::min(transfer_count_ + 1, kMaxTransferBackoffExponent);
 }
 
 }  // namespace snapknn::metadata

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::metadata {
+namespace snapknn::metadata::slow_leader_detector_test {
 namespace {
 
 TEST(SlowLeaderDetectorTest, TransfersOnlyAfterConsecutiveSlowReadsAndEverLessOften) {
@@ -70,4 +70,4 @@ TEST(SlowLeaderDetectorTest, ShortDelayMustPersistAndAffectThePolls) {
 }
 
 }  // namespace
-}  // namespace snapknn::metadata
+}  // namespace snapknn::metadata::slow_leader_detector_test

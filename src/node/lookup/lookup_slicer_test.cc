@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "testing/manual_runtime.h"
 
-namespace snapknn::node {
+namespace snapknn::node::lookup_slicer_test {
 namespace {
 
 class LookupSlicerTest : public testing::Test {
@@ -83,4 +83,4 @@ TEST_F(LookupSlicerTest, ReportsGoneOnlyForANamedSnapshot) {
 }
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::lookup_slicer_test

@@ -4,7 +4,7 @@
 
 #include "testing/manual_runtime.h"
 
-namespace snapknn::node {
+namespace snapknn::node::search_executor_test {
 namespace {
 
 // The engine's model answers each query with the query's own vector, and runs no step during a call.
@@ -125,4 +125,4 @@ TEST_F(SearchExecutorTest, FrequentRoundsWasteLessThanHalfOfTheFreeTime) {
 }
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::search_executor_test

@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 
-namespace snapknn::node {
+namespace snapknn::node::search_query_test {
 namespace {
 
 std::vector<Neighbor> AnswerMessage(const SearchQuery::Message& message, std::span<const Neighbor> items) {
@@ -45,4 +45,4 @@ TEST(SearchQueryTest, IsExactForAnySampleNodeAndSkew) {
 }
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::search_query_test

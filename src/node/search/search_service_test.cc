@@ -4,7 +4,7 @@
 
 #include "testing/manual_runtime.h"
 
-namespace snapknn::node {
+namespace snapknn::node::search_service_test {
 namespace {
 
 using testing::ElementsAre;
@@ -122,4 +122,4 @@ TEST_F(SearchServiceTest, ShrinksItsBatchesAndRefusesTheExcessUnderOverload) {
 }
 
 }  // namespace
-}  // namespace snapknn::node
+}  // namespace snapknn::node::search_service_test

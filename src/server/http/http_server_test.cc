@@ -10,7 +10,7 @@
 #include "net/listener.h"
 #include "testing/fake_service.h"
 
-namespace snapknn::server {
+namespace snapknn::server::http_server_test {
 namespace {
 
 namespace asio = boost::asio;
@@ -82,4 +82,4 @@ TEST_F(HttpServerTest, ClosesAReplyWithoutProgress) {
 }
 
 }  // namespace
-}  // namespace snapknn::server
+}  // namespace snapknn::server::http_server_test

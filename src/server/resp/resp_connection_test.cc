@@ -12,7 +12,7 @@
 #include "net/socket_memory.h"
 #include "testing/fake_service.h"
 
-namespace snapknn::server {
+namespace snapknn::server::resp_connection_test {
 namespace {
 
 namespace asio = boost::asio;
@@ -397,4 +397,4 @@ TEST(CredentialsTest, ParsesRolesAndNeverQuotesTheFile) {
 }
 
 }  // namespace
-}  // namespace snapknn::server
+}  // namespace snapknn::server::resp_connection_test

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-namespace snapknn::benchmarking {
+namespace snapknn::benchmarking::latency_histogram_test {
 namespace {
 
 TEST(LatencyHistogramTest, QuantilesOfAMergedHistogramAreAtMostOnePercentHigh) {
@@ -20,4 +20,4 @@ TEST(LatencyHistogramTest, QuantilesOfAMergedHistogramAreAtMostOnePercentHigh) {
 }
 
 }  // namespace
-}  // namespace snapknn::benchmarking
+}  // namespace snapknn::benchmarking::latency_histogram_test

@@ -24,7 +24,7 @@ constexpr auto kMinTick = 100us;
 constexpr auto kMaxTick = 5ms;
 constexpr auto kConnectDelay = 100ms;  // Before the first lookup.
 constexpr auto kReconnectDelay = 200ms;
-constexpr auto kSilenceTimeout = 2s;
+constexpr auto kLookupSilenceTimeout = 2s;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
@@ -165,7 +165,7 @@ LookupWorker::Link* LookupWorker::GetLink(const std::string& endpoint, Clock::ti
 void LookupWorker::FlushLinks(Clock::time_point now) {
   for (const auto& [endpoint, link] : links_) {
     if (link->unanswered.empty()) continue;
-    if (now > link->activity_time + kSilenceTimeout) {
+    if (now > link->activity_time + kLookupSilenceTimeout) {
       FailLink(*link, Error(ErrorCode::kUnreachable, "{} is silent", endpoint));
     } else if (link->is_writable && !link->unsent_commands.empty()) {
       link->is_writable = false;

@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "tools/benchmarking/live_items.h"
 
-namespace snapknn::benchmarking {
+namespace snapknn::benchmarking::scenarios_test {
 namespace {
 
 using namespace std::chrono_literals;
@@ -105,4 +105,4 @@ TEST_P(ScenarioTest, TheExpectedItemsFollowFromTheRequests) {
 INSTANTIATE_TEST_SUITE_P(ExpireTimes, ScenarioTest, testing::Bool());
 
 }  // namespace
-}  // namespace snapknn::benchmarking
+}  // namespace snapknn::benchmarking::scenarios_test

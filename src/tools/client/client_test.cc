@@ -17,7 +17,7 @@
 #include "tools/client/resp_reply.h"
 #include "tools/client/snapshot_lease.h"
 
-namespace snapknn::client {
+namespace snapknn::client::client_test {
 namespace {
 
 namespace asio = boost::asio;
@@ -336,4 +336,4 @@ TEST(ClientTest, ConvertsListsAndRecords) {
 }
 
 }  // namespace
-}  // namespace snapknn::client
+}  // namespace snapknn::client::client_test

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 
-namespace snapknn::client {
+namespace snapknn::client::resp_reply_test {
 namespace {
 
 std::vector<RespReply> ParseInChunks(std::string_view stream, size_t chunk_size) {
@@ -59,4 +59,4 @@ TEST(RespReplyTest, RefusesOtherProtocols) {
 }
 
 }  // namespace
-}  // namespace snapknn::client
+}  // namespace snapknn::client::resp_reply_test

@@ -8,7 +8,7 @@
 #include "tools/formats/npy_writer.h"
 #include "tools/formats/temporary_directory.h"
 
-namespace snapknn::formats {
+namespace snapknn::formats::array_file_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -132,4 +132,4 @@ TEST_F(ArrayFileTest, NpyWriterLeavesNoFileWithoutCommit) {
 }
 
 }  // namespace
-}  // namespace snapknn::formats
+}  // namespace snapknn::formats::array_file_test

@@ -10,7 +10,7 @@
 
 #include "tools/formats/temporary_directory.h"
 
-namespace snapknn::formats {
+namespace snapknn::formats::csv_table_test {
 namespace {
 
 using ::testing::AllOf;
@@ -179,4 +179,4 @@ TEST(CsvTableTest, NamesTheLineAndTheProblem) {
 }
 
 }  // namespace
-}  // namespace snapknn::formats
+}  // namespace snapknn::formats::csv_table_test

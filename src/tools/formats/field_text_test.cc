@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "protocol/time_limits.h"
 
-namespace snapknn::formats {
+namespace snapknn::formats::field_text_test {
 namespace {
 
 auto ThrowsError(const std::string& text) { return testing::ThrowsMessage<Error>(testing::HasSubstr(text)); }
@@ -92,4 +92,4 @@ TEST(FieldTextTest, RefusesAmbiguousVectors) {
 }
 
 }  // namespace
-}  // namespace snapknn::formats
+}  // namespace snapknn::formats::field_text_test

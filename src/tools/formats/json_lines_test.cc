@@ -9,7 +9,7 @@
 
 #include "tools/formats/temporary_directory.h"
 
-namespace snapknn::formats {
+namespace snapknn::formats::json_lines_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -160,4 +160,4 @@ TEST(JsonLinesTest, NamesTheLineAndTheProblem) {
 }
 
 }  // namespace
-}  // namespace snapknn::formats
+}  // namespace snapknn::formats::json_lines_test

@@ -7,7 +7,7 @@
 #include "tools/formats/mapped_file.h"
 #include "tools/formats/temporary_directory.h"
 
-namespace snapknn::formats {
+namespace snapknn::formats::output_file_test {
 namespace {
 
 TEST(OutputFileTest, ReplacesOnCommitAndAppendsAfterIt) {
@@ -39,4 +39,4 @@ TEST(OutputFileTest, DoesNotReplaceAPipe) {
 }
 
 }  // namespace
-}  // namespace snapknn::formats
+}  // namespace snapknn::formats::output_file_test

@@ -5,7 +5,7 @@
 namespace snapknn::formats {
 namespace {
 
-constexpr std::string_view kScript =
+constexpr std::string_view kWriterScript =
 #include "write_parquet.py.inc"
     ;
 
@@ -13,7 +13,7 @@ constexpr std::string_view kScript =
 
 ParquetWriter::ParquetWriter(const std::filesystem::path& path, const std::vector<std::string>& columns)
     : file_(path, OutputFile::Mode::kCreatePrivate),
-      process_("writing the Parquet file " + path.string(), kScript, columns, file_.GetDescriptor()) {}
+      process_("writing the Parquet file " + path.string(), kWriterScript, columns, file_.GetDescriptor()) {}
 
 void ParquetWriter::AppendRowGroup(uint64_t row_count, std::initializer_list<std::string_view> columns) {
   if (row_count == 0) return;

@@ -11,7 +11,7 @@
 #include "tools/formats/temporary_directory.h"
 #include "tools/import/import_progress.h"
 
-namespace snapknn::transfer {
+namespace snapknn::transfer::import_plan_test {
 namespace {
 
 using ::testing::HasSubstr;
@@ -245,4 +245,4 @@ TEST_F(ImportTest, RefusesAnotherClustersProgressAndOtherFiles) {
 }
 
 }  // namespace
-}  // namespace snapknn::transfer
+}  // namespace snapknn::transfer::import_plan_test

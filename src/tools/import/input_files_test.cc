@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 
-namespace snapknn::transfer {
+namespace snapknn::transfer::input_files_test {
 namespace {
 
 using testing::ElementsAre;
@@ -72,4 +72,4 @@ TEST(PairFilesTest, RefusesNamesThatMatchInPart) {
 }
 
 }  // namespace
-}  // namespace snapknn::transfer
+}  // namespace snapknn::transfer::input_files_test

@@ -9,7 +9,7 @@
 
 #include "base/thread_pool.h"
 
-namespace snapknn::transfer {
+namespace snapknn::transfer::job_streams_test {
 namespace {
 
 // Each value stands for a job, which fails if the value is 0.
@@ -47,4 +47,4 @@ RC_GTEST_PROP(JobStreamsTest, RunsEachJobOnceUpToTheFirstFailure,
 }
 
 }  // namespace
-}  // namespace snapknn::transfer
+}  // namespace snapknn::transfer::job_streams_test

@@ -5,7 +5,7 @@
 #include "tools/formats/temporary_directory.h"
 #include "tools/import/input_files.h"
 
-namespace snapknn::transfer {
+namespace snapknn::transfer::transaction_logs_test {
 namespace {
 
 using testing::HasSubstr;
@@ -76,4 +76,4 @@ TEST_F(TransactionLogsTest, AcceptsOnlyTheCommittedFilesOfDatabricks) {
 }
 
 }  // namespace
-}  // namespace snapknn::transfer
+}  // namespace snapknn::transfer::transaction_logs_test

@@ -10,7 +10,7 @@
 #include "tools/sizing/estimate.h"
 #include "tools/sizing/node_workload.h"
 
-namespace snapknn::sizing {
+namespace snapknn::sizing::sizing_test {
 namespace {
 
 constexpr TargetLoad kFullLoad{300'000'000, 2'000'000'000, 100'000, 15'000, 400'000};
@@ -106,4 +106,4 @@ TEST(NodeWorkloadTest, EstimatedBallsHoldTheRequestedItems) {
 }
 
 }  // namespace
-}  // namespace snapknn::sizing
+}  // namespace snapknn::sizing::sizing_test

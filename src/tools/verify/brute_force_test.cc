@@ -12,7 +12,7 @@
 #include "tools/verify/list_sample.h"
 #include "tools/verify/reference_score.h"
 
-namespace snapknn::verify {
+namespace snapknn::verify::brute_force_test {
 namespace {
 
 using testing::HasSubstr;
@@ -115,4 +115,4 @@ TEST(CompareListsTest, DetectsEveryKindOfDifference) {
 }
 
 }  // namespace
-}  // namespace snapknn::verify
+}  // namespace snapknn::verify::brute_force_test

@@ -10,7 +10,7 @@
 #include "tools/workload/storm_source.h"
 #include "tools/workload/synthetic_source.h"
 
-namespace snapknn::workload {
+namespace snapknn::workload::workload_test {
 namespace {
 
 using Vector = std::vector<float>;
@@ -165,4 +165,4 @@ TEST(OptionsTest, ErrorsNameTheParameterAndTheLimit) {
 }
 
 }  // namespace
-}  // namespace snapknn::workload
+}  // namespace snapknn::workload::workload_test
