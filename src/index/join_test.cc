@@ -130,7 +130,7 @@ TEST_P(JoinTest, EqualsBruteForce) {
 
 TEST_P(JoinTest, EqualsBruteForceInRotatedCells) {
   const auto [metric, shape] = GetParam();
-  const uint64_t initial_count = GetProbeCounts()["cluster_rotated"];
+  const uint64_t initial_count = GetProbeCounts()["cell_rotated"];
   uint64_t seed = shape;
   for (const uint32_t dimension : {17, 130}) {
     SCOPED_TRACE(dimension);
@@ -140,7 +140,7 @@ TEST_P(JoinTest, EqualsBruteForceInRotatedCells) {
   }
   // Lengths that span many magnitudes leave no separate groups.
   if (shape == kUnevenNorms && metric != Metric::kCosine) return;
-  EXPECT_GT(GetProbeCounts()["cluster_rotated"], initial_count);
+  EXPECT_GT(GetProbeCounts()["cell_rotated"], initial_count);
 }
 
 // Rows of one kind that change in small steps, so that cells have holes, unsorted rows and sorts.
