@@ -4,7 +4,8 @@ project(snapknn VERSION 0.5.1 LANGUAGES CXX)
 set(SNAPKNN_SANITIZERS "" CACHE STRING "Value of -fsanitize=; empty for none")
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_EXTENSIONS OFF)
-set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gline-tables-only -gdwarf-4")
+# -gdwarf-4 implies -g, so -gline-tables-only must follow it.
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gdwarf-4 -gline-tables-only")
 set(CMAKE_CXX_FLAGS_DEBUG "-g -gdwarf-4 -D_GLIBCXX_ASSERTIONS -Wno-pass-failed")
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
