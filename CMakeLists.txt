@@ -13,6 +13,8 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 add_compile_options(-Wall -Wextra -Wthread-safety -Werror -Wno-missing-field-initializers -ffp-contract=off)
 # libstdc++ 12 calls its own deprecated functions in std::stable_partition and std::stable_sort.
 add_compile_options(-Wno-deprecated-declarations)
+# __FILE__ is relative, so checkouts in different directories share the compiler cache.
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 add_link_options(-fuse-ld=mold)
 if(SNAPKNN_SANITIZERS)
   add_compile_options(-O1 -fsanitize=${SNAPKNN_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
