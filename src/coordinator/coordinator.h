@@ -97,8 +97,9 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   SpaceReclaimer reclaimer_{term_,         state_,     sequencer_.GetBacklog(), capacity_, retention_,
                             checkpointer_, background_};
   Replanner replanner_{term_, state_, membership_, capacity_, steps_, segment_client_};
-  HealthMonitor health_{term_, state_, phases_, steps_, membership_, rpc_};
-  ReachabilityMonitor reachability_{term_, membership_, rpc_};
+  QuarantinePolicy quarantines_{term_.GetConfig().failure_timeout, membership_};
+  HealthMonitor health_{term_, state_, phases_, steps_, membership_, quarantines_, rpc_};
+  ReachabilityMonitor reachability_{term_, membership_, quarantines_, rpc_};
   DomainPolicy domains_{term_.GetConfig(), state_, sequencer_.GetBacklog(), capacity_,
                         membership_.GetRecords()};
   EpochStarter recovery_{term_,   state_,     phases_, rpc_,     membership_, steps_,

@@ -39,19 +39,16 @@ void HealthMonitor::DetectDiskFaults() {
   for (const Membership::NodeRecord* record : records) loads.push_back(&record->load);
   median_load_ = GetMedianLoad(loads);
 
-  const std::map<std::string, Duration> previous_times = std::exchange(disk_fault_times_, {});
+  std::vector<HealthReport> reports;
   for (const Membership::NodeRecord* record : records) {
     const pb::NodeFault fault = FindDiskFault(record->load, median_load_);
     if (fault.cause().empty()) continue;
-    const std::string& name = record->member.name();
     // A test that has just become slow has been waiting for a while already. A longer one was excused so far.
     const bool is_newly_slow = std::floor(record->load.disk_test().seconds() / kMaxNormalDiskSeconds) == 1;
-    const Duration first_time = record->last_heartbeat - (is_newly_slow ? min_fault_duration_ / 2 : 0s);
-    const Duration start_time = disk_fault_times_[name] =
-        previous_times.contains(name) ? previous_times.at(name) : first_time;
-    if (record->last_heartbeat - start_time >= min_fault_duration_)
-      membership_.QuarantineNodes({name}, fault);
+    const Duration start_time = record->last_heartbeat - (is_newly_slow ? min_fault_duration_ / 2 : 0s);
+    reports.push_back({&record->member, fault, start_time, record->last_heartbeat});
   }
+  policy_.AddReports(Detector::kDisk, reports);
 }
 
 void HealthMonitor::DetectLowLimits(Capacity& capacity, const Backlog& backlog,
@@ -66,38 +63,42 @@ void HealthMonitor::DetectLowLimits(Capacity& capacity, const Backlog& backlog,
     usages[name] = &record.usage;
     if (!membership_.IsLive(record.member)) entering_names.push_back(name);
   }
-  limit_faults_.clear();
+  std::map<Detector, std::vector<HealthReport>> reports;
+  std::set<std::string> reported_names;
+  const auto add_report = [&](Detector detector, const std::string& name, std::string cause) {
+    reports[detector].push_back(
+        {&membership_.GetRecords().at(name).member, CreateFault(std::move(cause)), term_.GetTime()});
+    reported_names.insert(name);
+  };
   for (const std::string& name : entering_names) {
     if (std::string cause = capacity.DescribeLowLimit(name, usages); !cause.empty())
-      limit_faults_[name] = CreateFault(std::move(cause));
+      add_report(Detector::kLowLimit, name, std::move(cause));
   }
-  const std::map<std::string, Duration> previous_times = std::exchange(small_disk_times_, {});
-  for (const std::string_view name_view : capacity.FindUndersizedDisks(usages, backlog)) {
-    const std::string name(name_view);
-    const Duration start_time = small_disk_times_[name] =
-        previous_times.contains(name) ? previous_times.at(name) : term_.GetTime();
-    // Nodes that share a file system report its loss of space one after the other. Each measures it every
-    // second.
-    const Duration report_delay = 1s + membership_.GetHeartbeatInterval();
-    if (term_.GetTime() - start_time < report_delay && !membership_.GetRecords().at(name).quarantine)
-      continue;
-    limit_faults_[name] = CreateFault(fmt::format(
-        "its {} of disk space would make the cluster full. Free space there, or raise its --disk-limit",
-        FormatByteSize(usages.at(name)->disk_limit_bytes())));
+  for (const std::string_view name : capacity.FindUndersizedDisks(usages, backlog)) {
+    add_report(
+        Detector::kUndersizedDisk, std::string(name),
+        fmt::format(
+            "its {} of disk space would make the cluster full. Free space there, or raise its --disk-limit",
+            FormatByteSize(usages.at(name)->disk_limit_bytes())));
   }
   // These nodes work, so they must not take the last copy of a segment away. If they have, the repair gets
   // time.
   if (has_unavailable_segments) limit_suspension_end_time_ = term_.GetTime() + 10min;
   const pb::Placement& placement = state_.topology->GetPlacement();
   const auto absent_count = std::ranges::count_if(placement.members(), [&](const pb::Member& member) {
-    return !member.is_retired() && (limit_faults_.contains(member.name()) ||
+    return !member.is_retired() && (reported_names.contains(member.name()) ||
                                     !membership_.IsResponsive(membership_.GetRecords().at(member.name())));
   });
-  if (absent_count >= placement.schema().copy_count() || term_.GetTime() < limit_suspension_end_time_) {
-    std::erase_if(limit_faults_,
-                  [&](const auto& entry) { return state_.topology->FindNode(entry.first) != rpc::kNoNode; });
+  const bool needs_members =
+      absent_count >= placement.schema().copy_count() || term_.GetTime() < limit_suspension_end_time_;
+  undersized_names_.clear();
+  for (const Detector detector : {Detector::kLowLimit, Detector::kUndersizedDisk}) {
+    std::erase_if(reports[detector], [&](const HealthReport& report) {
+      return needs_members && state_.topology->FindNode(report.process->name()) != rpc::kNoNode;
+    });
+    for (std::string& name : policy_.AddReports(detector, reports[detector]))
+      undersized_names_.insert(std::move(name));
   }
-  for (const auto& [name, fault] : limit_faults_) membership_.QuarantineNodes({name}, fault);
 }
 
 Task<> HealthMonitor::SleepAndDetectPause(Duration duration, std::stop_token stop) {
@@ -126,8 +127,10 @@ Task<> HealthMonitor::SleepAndDetectPause(Duration duration, std::stop_token sto
     return record->last_heartbeat > due_time && !IsLoopDelayed(record->load);
   };
   if (2 * std::ranges::count_if(records, was_running) > std::ssize(records))
-    membership_.QuarantineNodes(
-        {name}, CreateFault("its process is paused most of the time", pb::NodeFault::SLOWNESS));
+    policy_.AddReport(
+        Detector::kPause,
+        {&membership_.GetRecords().at(name).member,
+         CreateFault("its process is paused most of the time", pb::NodeFault::SLOWNESS), term_.GetTime()});
 }
 
 Task<> HealthMonitor::AttributeFailedCalls(const FailedCalls& calls) {
@@ -143,18 +146,12 @@ Task<> HealthMonitor::AttributeFailedCalls(const FailedCalls& calls) {
     std::vector<std::string> names;
     for (const rpc::NodeId node : co_await links_.FindSmallerSide(*topology, calls.links[0]))
       names.push_back(topology->GetMember(node).name());
-    if (!names.empty() &&
-        membership_.QuarantineNodes(names, CreateFault("calls between it and its peers fail")))
-      co_return;
+    if (!names.empty() && policy_.AddPartition(names)) co_return;
   }
   // A node or a link that passes every test may still fail its steps, again and again.
   const std::optional<rpc::NodeId> node = failure_scores_.AddAttempt(calls.links);
   if (!node || membership_.HasFailedNode()) co_return;
-  const std::string name = topology->GetMember(*node).name();
-  if (membership_.QuarantineNodes({name}, fault)) co_return;
-  // An earlier choice may have been the wrong end of a link.
-  membership_.EndQuarantines();
-  if (membership_.QuarantineNodes({name}, fault)) CountProbe("quarantine_replaced");
+  policy_.AddRepeatedFailures(topology->GetMember(*node).name(), fault);
 }
 
 Task<> HealthMonitor::RunTests() {
@@ -171,12 +168,6 @@ Task<> HealthMonitor::RunSpeedTests() {
     }
     co_await SleepFor(term_.GetRuntime(), failure_timeout_ / 30, term_.GetStopToken());
   }
-}
-
-bool HealthMonitor::IsSuspect(const Membership::NodeRecord& record) const {
-  const auto series = series_.find(record.member.name());
-  return !record.quarantine && series != series_.end() && !series->second.has_passed &&
-         term_.GetTime() - series->second.end_time < failure_timeout_;
 }
 
 HealthMonitor::Records HealthMonitor::ListRunningNodes() const {
@@ -251,7 +242,7 @@ Task<bool> HealthMonitor::TestNodes() {
   for (size_t index = 0; index < processes.size(); ++index) {
     *request.add_destinations() = rpc::EncodeDestination(rpc::GetDestination(processes[index]));
     if (!get_record(index).quarantine && !IsSuspect(get_record(index)))
-      series_.erase(processes[index].name());
+      policy_.ClearReports(Detector::kActiveTests, processes[index].name());
   }
   last_timing_node_name_ = processes.back().name();
   const rpc::CallOptions options{rpc::kSpeedTestTimeout + failure_timeout_ / 3, term_.GetStopToken()};
@@ -275,7 +266,7 @@ Task<bool> HealthMonitor::TestNodes() {
       RecordResult(processes[index], DescribeFault(speeds[index], samples[index]), start_time);
     } else if (IsBusy(samples[index].load, median_load_)) {
       // Two dips in the load of a busy node are no lasting fault.
-      series_.erase(processes[index].name());
+      policy_.ClearReports(Detector::kActiveTests, processes[index].name());
     }
   }
   co_await RunConcurrently(term_.GetRuntime(), quarantined_indices.size(), [&](size_t task) {
@@ -309,7 +300,7 @@ void HealthMonitor::RecordFailedCall(Duration start_time) {
 Task<> HealthMonitor::TestAdmission(const pb::Member& process, Speed speed, const SpeedSample& sample,
                                     size_t max_peer_count, Duration start_time) {
   const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
-  if (limit_faults_.contains(process.name())) co_return;
+  if (undersized_names_.contains(process.name())) co_return;
   pb::NodeFault fault = FindDiskFault(record.load, median_load_);
   // If the speed test has failed, the pings name the link.
   if (fault.cause().empty() && sample.error.empty()) fault = DescribeFault(speed, sample);
@@ -339,28 +330,7 @@ std::vector<pb::Member> HealthMonitor::ChoosePeers(const pb::Member& process, si
 }
 
 void HealthMonitor::RecordResult(const pb::Member& process, const pb::NodeFault& fault, Duration start_time) {
-  const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
-  const std::optional<Membership::Quarantine>& quarantine = record.quarantine;
-  if (record.member.incarnation() != process.incarnation() ||
-      (quarantine && quarantine->start_time > start_time))
-    return;
-  const bool has_passed = fault.cause().empty();
-  Series& series = series_[process.name()];
-  if (series.test_count == 0 || series.has_passed != has_passed ||
-      (quarantine && quarantine->start_time > series.start_time))
-    series = {has_passed, start_time};
-  series.end_time = term_.GetTime();
-  ++series.test_count;
-
-  const Duration duration = series.end_time - series.start_time;
-  if (series.has_passed) {
-    if (quarantine && duration >= quarantine->probation) membership_.AdmitNode(process.name());
-    return;
-  }
-  // A node that has stopped altogether is left to the failure timeout.
-  if (series.test_count >= kMinTestCount && duration >= min_fault_duration_ &&
-      record.last_heartbeat >= series.start_time)
-    membership_.QuarantineNodes({process.name()}, fault);
+  policy_.AddReport(Detector::kActiveTests, {&process, fault, start_time, term_.GetTime()});
 }
 
 }  // namespace snapknn::coordinator

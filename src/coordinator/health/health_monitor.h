@@ -1,5 +1,5 @@
-// Finds the node that keeps the cluster from making progress although it sends heartbeats, has it
-// quarantined, and admits each node outside the placement once it passes the same tests.
+// Finds the node that keeps the cluster from making progress although it sends heartbeats, and runs
+// the same tests on each node outside the placement. It reports to the QuarantinePolicy.
 //
 // | Evidence                                      | Source                                         |
 // | Its disk test fails or is slow                | Every heartbeat                                |
@@ -16,11 +16,13 @@
 // its senders (journal/design/slow-nodes.md).
 #pragma once
 
+#include <set>
+
 #include "coordinator/capacity/capacity.h"
 #include "coordinator/health/link_tester.h"
 #include "coordinator/health/packet_loss_monitor.h"
+#include "coordinator/health/quarantine_policy.h"
 #include "coordinator/health/speed_comparison.h"
-#include "coordinator/membership/membership.h"
 #include "coordinator/state/step_caller.h"
 
 namespace snapknn::coordinator {
@@ -28,17 +30,24 @@ namespace snapknn::coordinator {
 class HealthMonitor {
  public:
   HealthMonitor(const Term& term, const ClusterState& state, const PhaseTracker& phases,
-                const StepCaller& steps, Membership& membership, rpc::Rpc& rpc)
-      : term_(term), state_(state), phases_(phases), steps_(steps), membership_(membership), rpc_(rpc) {}
+                const StepCaller& steps, const Membership& membership, QuarantinePolicy& policy,
+                rpc::Rpc& rpc)
+      : term_(term),
+        state_(state),
+        phases_(phases),
+        steps_(steps),
+        membership_(membership),
+        policy_(policy),
+        rpc_(rpc) {}
 
   // Runs the speed and link tests whenever they are due, until the term ends.
   Task<> RunTests();
   // Compares the disk tests in the newest heartbeats. Call it at least once per heartbeat interval.
   void DetectDiskFaults();
-  // Keeps out the members whose limits would do more harm than their loss. Call it as often as
+  // Reports the members whose limits would do more harm than their loss. Call it as often as
   // DetectDiskFaults, and before a new process can enter the placement.
   void DetectLowLimits(Capacity& capacity, const Backlog& backlog, bool has_unavailable_segments);
-  // Sleeps for `duration`, and quarantines the coordinator if it keeps waking far too late, unlike its peers.
+  // Sleeps for `duration`, and reports the coordinator if it keeps waking far too late, unlike its peers.
   // A coordinator that is paused most of the time cannot rely on the other tests, because it runs them while
   // it is not paused.
   Task<> SleepAndDetectPause(Duration duration, std::stop_token stop);
@@ -49,18 +58,11 @@ class HealthMonitor {
  private:
   using Records = std::vector<const Membership::NodeRecord*>;
 
-  // The newest tests of one process, which have either all passed or all failed.
-  struct Series {
-    bool has_passed = true;
-    Duration start_time{};
-    Duration end_time{};
-    int test_count = 0;
-  };
-
   Task<> RunSpeedTests();
   bool IsTestDue() const;
-  // Returns whether the node is not quarantined yet, although its recent tests have failed.
-  bool IsSuspect(const Membership::NodeRecord& record) const;
+  bool IsSuspect(const Membership::NodeRecord& record) const {
+    return policy_.IsSuspect(record, term_.GetTime());
+  }
   // Returns the live and the quarantined nodes, and the coordinator even if it is drained.
   Records ListRunningNodes() const;
   // Returns the processes to test. The last one is healthy as far as is known, and times the tests.
@@ -80,7 +82,8 @@ class HealthMonitor {
   const ClusterState& state_;
   const PhaseTracker& phases_;
   const StepCaller& steps_;
-  Membership& membership_;
+  const Membership& membership_;
+  QuarantinePolicy& policy_;
   rpc::Rpc& rpc_;
   const Duration failure_timeout_ = term_.GetConfig().failure_timeout;
   const Duration min_fault_duration_ = GetMinFaultDuration(failure_timeout_);
@@ -92,13 +95,9 @@ class HealthMonitor {
       excess_pause_duration_{};  // How much longer the coordinator has recently been paused than it has run.
   std::string last_timing_node_name_;
   pb::NodeLoad median_load_;  // Of the running nodes, at the last call of DetectDiskFaults.
-  PacketLossMonitor packet_loss_{term_, membership_, rpc_, links_, median_load_};
-  // Both maps are indexed by node name. The second has the start of each current disk fault.
-  std::map<std::string, Series> series_;
-  std::map<std::string, Duration> disk_fault_times_;
-  std::map<std::string, Duration> small_disk_times_;   // The same for the undersized disks.
-  Duration limit_suspension_end_time_{};               // Until then, no member is quarantined for its limits.
-  std::map<std::string, pb::NodeFault> limit_faults_;  // From the last call of DetectLowLimits, by node name.
+  PacketLossMonitor packet_loss_{term_, membership_, policy_, rpc_, links_, median_load_};
+  Duration limit_suspension_end_time_{};    // Until then, no member is quarantined for its limits.
+  std::set<std::string> undersized_names_;  // From the last call of DetectLowLimits.
 };
 
 }  // namespace snapknn::coordinator

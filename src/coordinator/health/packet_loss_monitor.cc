@@ -45,16 +45,16 @@ std::vector<PacketLossMonitor::Peer> PacketLossMonitor::RankPeers() {
 }
 
 Task<> PacketLossMonitor::TestNode(pb::Member process, std::vector<pb::Member> peers) {
-  const Duration end_time = term_.GetTime() + GetMinFaultDuration(term_.GetConfig().failure_timeout);
-  pb::NodeFault fault;
-  do {
-    fault = co_await links_.FindPacketLoss(process, peers, LinkTester::kQuarantineLossLimits);
+  for (bool is_decided = false; !is_decided;) {
+    const Duration start_time = term_.GetTime();
+    const pb::NodeFault fault =
+        co_await links_.FindPacketLoss(process, peers, LinkTester::kQuarantineLossLimits);
     const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
-    if (fault.cause().empty() || record.member.incarnation() != process.incarnation() ||
-        IsLinkBusy(record.load, median_load_))
-      co_return;
-  } while (term_.GetTime() < end_time);
-  membership_.QuarantineNodes({process.name()}, fault);
+    is_decided = fault.cause().empty() || record.member.incarnation() != process.incarnation() ||
+                 IsLinkBusy(record.load, median_load_) ||
+                 policy_.AddReport(Detector::kPacketLoss, {&process, fault, start_time, term_.GetTime()});
+  }
+  policy_.ClearReports(Detector::kPacketLoss, process.name());
 }
 
 }  // namespace snapknn::coordinator

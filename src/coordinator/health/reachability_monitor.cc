@@ -13,7 +13,6 @@ constexpr int kMinPingCount = 2;
 // If a larger share of the successful pings is slow, the coordinator's own link or CPU may be the cause of a
 // failure, and more pings must fail.
 constexpr double kMaxNormalSlowPingFraction = 0.02;
-constexpr int kMinPingCountBesideSlowPings = 5;
 
 }  // namespace
 
@@ -38,55 +37,41 @@ std::vector<pb::Member> ReachabilityMonitor::ListTargets() const {
 Task<> ReachabilityMonitor::PingNodes() {
   const Duration start_time = term_.GetTime();
   const std::vector<pb::Member> targets = ListTargets();
-  std::map<uint64_t, PingHistory> previous_histories = std::exchange(histories_, {});
+  std::map<uint64_t, int> previous_counts = std::exchange(silence_counts_, {});
   for (const pb::Member& target : targets)
-    histories_[target.incarnation()] = previous_histories[target.incarnation()];
+    silence_counts_[target.incarnation()] = previous_counts[target.incarnation()];
 
-  std::map<std::string, std::string> errors;
+  std::vector<HealthReport> failures;
   double slow_count = 0;
   co_await RunConcurrently(term_.GetRuntime(), targets.size(), [&](size_t index) -> Task<> {
     const pb::Member& target = targets[index];
     const Result<pb::Empty> reply = co_await CatchError(rpc_.Call<pb::Empty>(
         rpc::GetDestination(target), rpc::Method::kPing, pb::Empty(), {timeout_, term_.GetStopToken()}));
-    PingHistory& history = histories_.at(target.incarnation());
+    int& silence_count = silence_counts_.at(target.incarnation());
     const Membership::NodeRecord& record = membership_.GetRecords().at(target.name());
     if (reply.IsOk()) {
       slow_count += term_.GetTime() - start_time > kMaxNormalDuration;
-      history = {.silence_count =
-                     record.last_heartbeat < start_time - timeout_ ? history.silence_count + 1 : 0};
+      silence_count = record.last_heartbeat < start_time - timeout_ ? silence_count + 1 : 0;
       co_return;
     }
+    silence_count = 0;
     // A refused connection takes as long as a timeout, so that the heartbeats of a crashed process are late.
     co_await SleepFor(term_.GetRuntime(), start_time + timeout_ - term_.GetTime(), term_.GetStopToken());
     const bool has_prompt_heartbeats = record.member.incarnation() == target.incarnation() &&
                                        record.has_heartbeat &&
                                        membership_.GetHeartbeatDelay(record) < timeout_ / 4;
-    history = {.failure_count = has_prompt_heartbeats ? history.failure_count + 1 : 0};
-    errors[target.name()] = reply.GetError().what();
+    if (has_prompt_heartbeats)
+      failures.push_back({&target, CreateFault(reply.GetError().what()), start_time, term_.GetTime()});
   });
-  slow_ping_share_ = std::lerp(slow_ping_share_, slow_count / std::max<size_t>(targets.size(), 1), 0.5);
-  const int min_count =
-      slow_ping_share_ > kMaxNormalSlowPingFraction ? kMinPingCountBesideSlowPings : kMinPingCount;
-  for (const pb::Member& target : targets) {
-    if (histories_.at(target.incarnation()).failure_count < min_count) errors.erase(target.name());
-  }
-  if (!errors.empty() && !term_.IsStopped()) QuarantineUnreachableNodes(errors);
-}
-
-void ReachabilityMonitor::QuarantineUnreachableNodes(const std::map<std::string, std::string>& errors) {
-  CountProbe("pings_failed");
-  if (2 * errors.size() > histories_.size() + 1) {
-    membership_.QuarantineNodes({rpc_.GetSelf().name},
-                                CreateFault("it cannot reach most of its peers: " + errors.begin()->second));
-    return;
-  }
-  for (const auto& [name, error] : errors)
-    membership_.QuarantineNodes({name}, CreateFault("the coordinator cannot reach it: " + error));
+  slow_ping_fraction_ = std::lerp(slow_ping_fraction_, slow_count / std::max<size_t>(targets.size(), 1), 0.5);
+  for (HealthReport& failure : failures)
+    failure.is_observer_suspect = slow_ping_fraction_ > kMaxNormalSlowPingFraction;
+  if (!term_.IsStopped()) policy_.AddPingFailures(failures, targets.size(), rpc_.GetSelf().name);
 }
 
 bool ReachabilityMonitor::IsCoordinatorUnreachable() const {
-  const auto is_silent = [](const auto& entry) { return entry.second.silence_count >= kMinPingCount; };
-  return std::cmp_greater(2 * std::ranges::count_if(histories_, is_silent), histories_.size());
+  const auto is_silent = [](const auto& entry) { return entry.second >= kMinPingCount; };
+  return std::cmp_greater(2 * std::ranges::count_if(silence_counts_, is_silent), silence_counts_.size());
 }
 
 }  // namespace snapknn::coordinator
