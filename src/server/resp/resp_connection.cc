@@ -353,8 +353,14 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
   }
   const auto command =
       std::ranges::find_if(kCommands, [&](const Command& entry) { return IsKeyword(name, entry.name); });
-  if (command == kCommands.end())
-    return ReplyError(fmt::format("ERR unknown command '{}'", TruncateText(name)));
+  if (command == kCommands.end()) {
+    ReplyError(fmt::format("ERR unknown command '{}'", TruncateText(name)));
+    // Client libraries send only arrays, so the line is a handshake such as a load balancer's PROXY header,
+    // or the rest of a misframed array. The client would assign every later reply to the wrong command.
+    if (parser_.IsInlineCommand() && !uses_inline_commands_) CloseAfterReplies();
+    return;
+  }
+  uses_inline_commands_ = parser_.IsInlineCommand();
   if (role_ < command->role) {
     return ReplyError(role_ == Role::kNone
                           ? "NOAUTH Authentication required."

@@ -178,7 +178,8 @@ class RespConnection : public net::Connection {
   bool is_waiting_for_slice_ = false;
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;
-  bool is_last_command_ = false;  // The client must reconnect, since no later write could succeed.
+  bool uses_inline_commands_ = false;  // Whether the last known command was inline.
+  bool is_last_command_ = false;       // The client must reconnect, since no later write could succeed.
   // A status comes from the coordinator, so it may name a snapshot that this node does not know yet.
   uint64_t status_snapshot_ = 0;
   Duration input_time_{};  // The input that is being parsed had been read by this time.

@@ -157,6 +157,29 @@ TEST_F(RespConnectionTest, ParsesACommandThatArrivesByteByByte) {
   EXPECT_EQ(ReceiveAll(), "$0\r\n\r\n$3\r\nxxx\r\n+PONG\r\n");
 }
 
+TEST_F(RespConnectionTest, RunsNothingAfterTheHandshakeOfAnotherProtocol) {
+  using namespace std::string_literals;
+  for (const std::string& handshake :
+       {"PROXY TCP4 10.0.0.1 10.0.0.2 50000 6379\r\n"s, "PROXY TCP6 ::1 ::1 50000 6379\r\n"s,
+        "PROXY UNKNOWN\r\n"s, "\r\n\r\n\0\r\nQUIT\n\x20\0\0\0"s, "GET / HTTP/1.1\r\n"s, "PRI * HTTP/2.0\r\n"s,
+        "SSH-2.0-OpenSSH_9.2\r\n"s, "\r\nEHLO host\r\n"s}) {
+    client.close();
+    SetUp();
+    Send(handshake + FormatEcho(1));
+    EXPECT_THAT(ReceiveAll(), testing::MatchesRegex("-ERR [^\r]*\r\n")) << handshake;
+  }
+}
+
+TEST_F(RespConnectionTest, RunsNothingAfterAnArrayWithUndeclaredArguments) {
+  Send("*1\r\n$4\r\nPING\r\n$1\r\nx\r\n" + FormatEcho(1));
+  EXPECT_EQ(ReceiveAll(), "+PONG\r\n-ERR unknown command '$1'\r\n");
+}
+
+TEST_F(RespConnectionTest, StaysOpenAfterAnUnknownCommandOfItsClient) {
+  Send("*1\r\n$3\r\nFOO\r\nPING\r\nBAR\r\nPING\r\n");
+  EXPECT_EQ(ReceiveAll(), "-ERR unknown command 'FOO'\r\n+PONG\r\n-ERR unknown command 'BAR'\r\n+PONG\r\n");
+}
+
 TEST_F(RespConnectionTest, AcceptsALongPipelineBeforeTheClientReads) {
   std::string commands;
   for (size_t index = 0; index < 40'000; ++index) commands += FormatEcho(1000);

@@ -74,6 +74,7 @@ bool RespParser::ParseSmallCommand(std::string_view& input, Limits limits) {
   byte_count_ = input.size() - rest.size();
   if (byte_count_ > limits.byte_count) return false;
   input = rest;
+  is_inline_command_ = false;
   return true;
 }
 
@@ -147,7 +148,8 @@ RespParser::Status RespParser::HandleLine(std::string_view line, Limits limits) 
   arguments_.clear();
   byte_count_ = 0;
   is_skipping_ = false;
-  if (!line.starts_with('*')) return HandleInlineCommand(line);
+  is_inline_command_ = !line.starts_with('*');
+  if (is_inline_command_) return HandleInlineCommand(line);
   const std::optional<size_t> count = ParseLength(line, '*');
   if (!count) return ReportProblem(Status::kMalformed, "expected a number of arguments after '*'");
   remaining_argument_count_ = *count;

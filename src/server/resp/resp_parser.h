@@ -43,6 +43,7 @@ class RespParser {
 
   // Valid after kCommand, until the next call. The caller may move from the strings.
   std::vector<std::string>& GetArguments() { return arguments_; }
+  bool IsInlineCommand() const { return is_inline_command_; }
   // Returns about the size of the last command, even after its arguments have been moved or discarded.
   size_t GetCommandByteCount() const { return byte_count_; }
   // Describes the last kTooLarge or kMalformed.
@@ -66,6 +67,7 @@ class RespParser {
   size_t payload_size_ = 0;  // While skipping, the bytes that remain.
   size_t byte_count_ = 0;
   bool is_skipping_ = false;
+  bool is_inline_command_ = false;
   std::string problem_;
 };
 
