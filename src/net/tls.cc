@@ -43,6 +43,8 @@ ssl::context CreateContext() {
 void LoadAuthority(ssl::context& context, const path& file) {
   boost::system::error_code error;
   RequireLoaded(file, context.add_certificate_authority(boost::asio::buffer(ReadWholeFile(file)), error));
+  // By default, OpenSSL accepts only a self-signed certificate as a trust anchor.
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.native_handle()), X509_V_FLAG_PARTIAL_CHAIN);
   context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
 }
 

@@ -1,7 +1,10 @@
 """A client sends its password only to a node whose certificate comes from the authority that it was given."""
 
+import json
 import os
 import pickle
+import socket
+import ssl
 import subprocess
 import sys
 
@@ -102,3 +105,53 @@ def test_kafka_example_trusts_only_tls_ca_file(secured_cluster, ca_file, other_c
     assert run_feed(SNAPKNN_TLS_CA_FILE=str(ca_file)).returncode == 0
     assert run_feed("--tls-ca-file", ca_file).returncode == 0
     assert "CERTIFICATE_VERIFY_FAILED" in run_feed("--tls-ca-file", other_ca_file).stderr
+
+
+def issue_certificate(directory, name, issuer=None, is_authority=True):
+    """Writes NAME-key.pem and NAME.pem, and returns the certificate."""
+    command = "openssl req -new -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
+    command += f" -subj /CN={name} -keyout {name}-key.pem -out {name}.pem"
+    if issuer:
+        command += f" -CA {issuer}.pem -CAkey {issuer}-key.pem"
+    if is_authority:
+        command += " -addext basicConstraints=critical,CA:TRUE -addext keyUsage=critical,keyCertSign"
+    else:
+        command += " -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(command.split(), cwd=directory, check=True)
+    return (directory / f"{name}.pem").read_text()
+
+
+def test_intermediate_authority_is_a_trust_anchor_that_excludes_its_siblings(
+    start_cluster, tmp_path, monkeypatch
+):
+    cluster = start_cluster(node_count=2, flags=["--secure"])
+    cluster.kill()
+    issue_certificate(tmp_path, "root")
+    authorities = {name: issue_certificate(tmp_path, name, "root") for name in ("next", "own", "sibling")}
+    (host_directory,) = (cluster.directory / "security/hosts").iterdir()
+    ca_file = cluster.directory / "security/ca.pem"
+    for path in (ca_file, host_directory / "ca.pem"):
+        path.write_text(authorities["next"] + authorities["own"])
+    (host_directory / "node.pem").write_text(issue_certificate(tmp_path, "node", "own", is_authority=False))
+    (host_directory / "node-key.pem").write_text((tmp_path / "node-key.pem").read_text())
+    cluster.start()
+
+    monkeypatch.setenv("SNAPKNN_PASSWORD", (cluster.directory / "security/write.password").read_text())
+    command = ["status", "--endpoint", cluster.endpoints[0], "--tls-ca-file"]
+    run_snapknn(*command, ca_file)
+    assert "is not trusted" in run_snapknn(*command, tmp_path / "sibling.pem", check=False).stderr
+    with snapknn.Client(cluster.endpoints, tls_ca_file=ca_file) as client:
+        assert client.take_snapshot().snapshot == 1
+    with pytest.raises(snapknn.UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+        snapknn.Client(cluster.endpoints, tls_ca_file=tmp_path / "sibling.pem")
+
+    chain = issue_certificate(tmp_path, "foreign", "sibling", is_authority=False) + authorities["sibling"]
+    (tmp_path / "chain.pem").write_text(chain + (tmp_path / "root.pem").read_text())
+    context = ssl.create_default_context(cafile=ca_file)
+    context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+    context.maximum_version = ssl.TLSVersion.TLSv1_2  # Version 1.3 reports the refusal after the handshake.
+    context.load_cert_chain(tmp_path / "chain.pem", tmp_path / "foreign-key.pem")
+    for process in json.loads((cluster.directory / "cluster.json").read_text())["processes"]:
+        host, port = process["peer_endpoint"].split(":")
+        with socket.create_connection((host, port)) as connection, pytest.raises(ssl.SSLError, match="ALERT"):
+            context.wrap_socket(connection, server_hostname=host)

@@ -95,7 +95,10 @@ class _Connection(redis.Connection):  # type: ignore[misc]
 
 def _create_tls_context(ca_file: str | None) -> ssl.SSLContext:
     with TLS_LOCK:
-        return ssl.create_default_context(cafile=ca_file)
+        context = ssl.create_default_context(cafile=ca_file)
+        # Otherwise only a self-signed certificate is a trust anchor. Python 3.13 sets this flag by default.
+        context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
+        return context
 
 
 def _start_tls(connection: socket.socket, context: ssl.SSLContext, host: str) -> ssl.SSLSocket:
