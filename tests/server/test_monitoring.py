@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 
 import numpy as np
@@ -59,6 +60,20 @@ def test_head_has_the_header_of_get_and_no_body(loaded_cluster):
         for path in ("/healthz", "/livez", "/readyz", "/openapi.json", "/missing"):
             head, get = client.send_request("HEAD", path), client.send_request("GET", path)
             assert (head.status, int(head.headers["Content-Length"])) == (get.status, len(get.body))
+
+
+@pytest.mark.parametrize("method", ["OPTIONS", "GET", "HEAD"])
+@pytest.mark.parametrize("suffix", ["HTTP/1.0", "HTTP/1.1", "HTTP/1.1\r\nHost: upstream"])
+def test_only_health_checks_answer_the_probes_of_a_proxy(loaded_cluster, method, suffix):
+    def get_status_code(path):
+        address = loaded_cluster.list_processes("node")[0].http_endpoint.split(":")
+        with socket.create_connection(address) as connection, connection.makefile() as stream:
+            connection.sendall(f"{method} {path} {suffix}\r\n\r\n".encode())
+            return int(stream.readline().split()[1])
+
+    for path in ("/healthz", "/livez", "/readyz", "/readyz?default_lookups=1"):
+        assert get_status_code(path) == 200
+    assert get_status_code("/metrics") == (404 if method == "OPTIONS" else 403)
 
 
 def test_alerts_and_documentation_name_real_metrics(loaded_cluster):

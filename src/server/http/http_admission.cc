@@ -18,7 +18,8 @@ std::optional<HttpReply> CheckTarget(const Header& header, const HttpRoute* rout
     return CreateErrorReply(404, "INVALID",
                             fmt::format("the path '{}' is unknown; see /openapi.json", TruncateText(target)));
   }
-  if (route->method != method) {
+  // OPTIONS is the default method of HAProxy's health checks.
+  if (route->method != method && !(route->IsHealthCheck() && header.method() == http::verb::options)) {
     return CreateErrorReply(
         404, "INVALID",
         fmt::format("the method is {}, but {} takes {}", TruncateText(method), route->path, route->method));
@@ -41,6 +42,8 @@ std::optional<HttpReply> CheckOrigin(const Credentials& credentials, HttpClientI
     return CreateErrorReply(403, "NOPERM",
                             "the request has an Origin header, but web pages may not change the cluster");
   }
+  // A probe may send any Host or none, and its reply is public even on a secured node.
+  if (route.IsHealthCheck()) return std::nullopt;
   if (client.is_loopback && !credentials.IsRequired() && !NamesLoopbackHost(header[http::field::host]))
     return CreateErrorReply(403, "NOPERM",
                             "without credentials, the Host header must name a loopback address");

@@ -36,6 +36,8 @@ struct HttpRoute {
   // A node at its connection limit still answers the requests that monitor it.
   enum Purpose : uint8_t { kService, kMonitoring };
 
+  bool IsHealthCheck() const { return role == Role::kNone; }
+
   std::string_view method;
   std::string_view path;
   Role role;
