@@ -113,7 +113,8 @@ void AddOperatorCommands(CLI::App& app) {
       add_command("status", "Show the newest snapshot, the current work and the nodes", RunStatus);
   command->add_flag("--json", flags->prints_json, "Print JSON");
 
-  command = add_command("verify", "Compare sampled lists of the newest snapshot with brute force", RunVerify);
+  command = add_command(
+      "verify", "Wait for the acknowledged writes, and compare sampled lists with brute force", RunVerify);
   command->add_option("--sample-size", flags->verify.sample_size, "Users to verify")
       ->capture_default_str()
       ->check(CLI::Range(1, 10'000'000));

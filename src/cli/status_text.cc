@@ -72,6 +72,11 @@ std::string FormatSummary(const pb::ClusterStatus& status) {
     rows.push_back({"Disk:", FormatCapacity(status.disk_capacity_used(), status.disk_headroom_bytes())});
   for (const pb::ClusterStatus::Progress& progress : status.progress())
     rows.push_back({"Progress:", FormatProgress(progress)});
+  // The backlog omits the writes that a round has processed, although their join may take hours.
+  if (status.last_position() > record.cutoff_position()) {
+    rows.push_back({"Unpublished:", fmt::format("the writes at positions {} to {} are in no snapshot yet",
+                                                record.cutoff_position() + 1, status.last_position())});
+  }
   // An initial load pauses the schedule, and its join has no due time.
   const bool lacks_items = status.has_items() && record.item_count() == 0;
   if (lacks_items || (status.has_users() && record.user_count() == 0)) {

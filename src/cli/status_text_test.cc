@@ -31,6 +31,15 @@ TEST(StatusTextTest, CallsNoSnapshotOverdueDuringAnInitialLoad) {
   EXPECT_THAT(FormatStatus(status), testing::ContainsRegex("Initial load: +the first users"));
 }
 
+TEST(StatusTextTest, ShowsUnpublishedWritesWithoutABacklog) {
+  pb::ClusterStatus status;
+  status.set_last_position(9);
+  status.mutable_snapshot()->set_cutoff_position(4);
+  EXPECT_THAT(FormatStatus(status), testing::ContainsRegex("Unpublished: +the writes at positions 5 to 9"));
+  status.mutable_snapshot()->set_cutoff_position(9);
+  EXPECT_THAT(FormatStatus(status), testing::Not(testing::HasSubstr("Unpublished")));
+}
+
 TEST(StatusTextTest, ShowsVersionsSpilledBytesAndMetadataMembers) {
   pb::ClusterStatus status;
   pb::NodeStatus& node = *status.add_nodes();

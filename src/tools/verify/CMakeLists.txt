@@ -1,1 +1,1 @@
-add_module(verify snapknn_client)
+add_module(verify snapknn_import)

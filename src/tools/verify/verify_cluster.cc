@@ -6,10 +6,12 @@
 #include <numeric>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "base/bytes.h"
 #include "base/error.h"
 #include "tools/client/snapshot_lease.h"
+#include "tools/import/snapshot_wait.h"
 #include "tools/verify/list_sample.h"
 
 namespace snapknn::verify {
@@ -20,6 +22,28 @@ constexpr size_t kSampledShardCount = 64;
 constexpr size_t kConnectionsPerEndpoint = 4;
 // One task scores this many items of a page.
 constexpr size_t kTaskItemCount = 1024;
+
+// Returns the record of a snapshot that contains every write acknowledged before the call. It takes no
+// snapshot, because without a schedule the application decides which writes become visible together.
+pb::SnapshotRecord WaitForAcknowledgedWrites(client::Client& client) {
+  constexpr std::chrono::milliseconds kPollPeriod{200};
+  // A cluster is not idle for this long between a cutoff and its publication.
+  constexpr std::chrono::seconds kIdleTimeout{2};
+  pb::ClusterStatus status = client.GetStatus();
+  const uint64_t position = status.last_position();
+  for (std::chrono::milliseconds idle_duration{}; status.snapshot().cutoff_position() < position;) {
+    if (status.snapshot_interval_ms() == 0 && status.phase() == "idle") idle_duration += kPollPeriod;
+    if (idle_duration > kIdleTimeout) {
+      throw Error(ErrorCode::kInvalid,
+                  "snapshot {} lacks the acknowledged writes at positions {} to {}, and no snapshot is "
+                  "scheduled: take one with KNN.SNAPSHOT, and run verify again",
+                  status.snapshot().snapshot(), status.snapshot().cutoff_position() + 1, position);
+    }
+    std::this_thread::sleep_for(kPollPeriod);
+    status = client.GetStatus();
+  }
+  return status.snapshot();
+}
 
 std::vector<size_t> ShuffleIndices(size_t count, std::mt19937_64& random) {
   std::vector<size_t> indices(count);
@@ -128,6 +152,7 @@ ListSample SampleUsers(client::Client& client, const pb::ClusterStatus& status,
 VerifyResult VerifyCluster(const client::ClientOptions& connection, const VerifyOptions& options,
                            ParallelRunner& runner) {
   client::Client client(connection);
+  transfer::RunWithReports(connection, [&] { return WaitForAcknowledgedWrites(client); });
   const pb::ClusterStatus status = client.GetStatus();
   const client::SnapshotLease lease(connection);
   const pb::SnapshotRecord& record = lease.GetRecord();

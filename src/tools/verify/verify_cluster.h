@@ -19,8 +19,9 @@ struct VerifyResult {
   size_t verified_user_count = 0;
 };
 
-// Pins the newest snapshot, samples users from up to 64 random shards, and compares their lists with a scan
-// of all its items. Holds one shard per thread in memory. Throws Error(kInvalid) for a difference.
+// Waits until the newest snapshot contains the writes acknowledged so far, and pins it. Samples users from up
+// to 64 random shards, and compares their lists with a scan of all its items. Holds one shard per thread in
+// memory. Throws Error(kInvalid) for a difference, or if no snapshot of those writes is scheduled or running.
 VerifyResult VerifyCluster(const client::ClientOptions& connection, const VerifyOptions& options,
                            ParallelRunner& runner);
 
