@@ -8,6 +8,8 @@ Each message has one of these forms. The key keeps the events of one user or ite
     item:42  {"type": "item", "id": 42, "vector": [1, 0.25]}, optionally with "expire_time_ms"
     item:42  {"type": "takedown", "id": 42}, or a tombstone
 
+Under a --window, an item without expire_time_ms expires one window after its message's timestamp.
+
 Any other message is committed to --invalid-message-database, and then skipped. The cluster stores each
 partition's offset together with the rows, so a consumer may be killed at any time, and two may run at once.
 If the topic has been recreated, the consumer exits with an error.
@@ -15,7 +17,7 @@ If the topic has been recreated, the consumer exits with an error.
 
 import argparse
 import contextlib
-import datetime
+import functools
 import hashlib
 import itertools
 import json
@@ -46,55 +48,15 @@ PAGE_SIZE = 10
 MAX_SOURCE_OFFSET = 2**53 - 1
 CHECKPOINT_HASH_COUNT = 2**15  # A checkpoint has a message's offset in its other 38 bits.
 EXPIRE_TIMES_MS = range(10**12, 253_402_300_800_000)  # From September 2001 to the year 9999.
-# The names that `snapknn import` takes for expire times, and text that is a number, a duration or a date.
-EXPIRE_FIELD_PATTERN = re.compile(
-    r"expir|deadline|time.?to.?live|not.?after|(^|[^a-z])ttl([^a-z]|$)"
-    r"|(^|\.)exp([^a-z]?(at|date|time|ts|ms)([^a-z]|$)|$)"
-    r"|(valid|available|visible|live).?(until|till|to|thru|through)([^a-z]|$)",
-    re.IGNORECASE,
+# The expire time names of docs/import.md, in snake case.
+EXPIRE_NAME_PATTERN = re.compile(
+    r"(.*(expiry|expiration|expire[sd]?_?(at|on|in|after|date|time|timestamp|ts))"
+    r"|expires?|exp|ttl|time_?to_?live|deadline|not_?after|valid_?(to|till|through)"
+    r"|(valid|available|visible|live)_?until)"
+    r"(_?(at|in|date|time|timestamp|ts|utc|unix|epoch|[mun]?s|secs?|millis|micros|nanos|(milli)?seconds"
+    r"|minutes|hours|days)){0,3}"
 )
-TIME_TEXT_PATTERN = re.compile(r"^\s*(PT?)?\d|\d{4}")
-# Lists of pairs also hold tags such as "35mm" and scores such as 0.9.
-ENTRY_TIME_PATTERN = re.compile(
-    r"^\s*(PT?\d|[1-9][\d.]*\s*$"
-    r"|\d[\d.]*\s*(:|(ms|[smhdwy])([^a-z]|$)|milli|sec|min|hour|hr|day|week|month|year))"
-    r"|(?<![\d.])\d{4}",
-    re.IGNORECASE,
-)
-# Keys that only state the type of a value, as in the JSON of OpenTelemetry, Avro, MongoDB and DynamoDB.
-TYPE_KEY_PATTERN = re.compile(
-    r"(int|integer|long|float|double|number|string|timestamp)(_?[vV]alue)?|\$(date|number\w+)|[NS]"
-)
-# A field within text, as in ttl=60, {'ttl': 60}, [('ttl', 60)], "ttl"=>"60" or <ttl>60</ttl>.
-TEXT_FIELD_PATTERN = re.compile(
-    r"""(?=(?:^|[\[({,;&|\n<]|=(?:"[^"]{0,99}"|[^\s=]{0,99})\s)[\s-]{0,40}  # No word precedes the key.
-    (?:(?P<pair>\()?(?P<quote>["']))?(?P<key>\w[\w.-]{0,60})["']?\s{0,9}
-    (?(pair),|(?P<separator>=>|->|[=:>]))[\s"']{0,40}
-    (?:(?P<time>\d{4}-\d\d-\d\d|\d{10}|datetime\.|Timestamp\(|Timedelta\([^)1-9]{0,40}[1-9])
-    |(?=(?:0\ days\ )?[PYMDTH0.:]{0,20}[1-9])  # A duration is not zero.
-    (?:(?P<number>[1-9][\d.]{0,20}(?:e\+?\d\d?)?)(?:ms|min|[smhdw])?
-    |P(?:T?\d[\d.]{0,20}[YMWDHS]){1,7}|(?:\ ?(?:\d{1,9}:\d\d:\d[\d.]{0,11}|\d[\d.]{0,20}\ ?
-    (?:ms|[smhdwy]|(?i:(?:milli|millisecond|sec|second|min|minute|hr|hour|day|week|month|year)s?)))){1,4})
-    \ ?(?:$|["',;&|)\]}<\#\r\n]|\w{1,60}=)))""",
-    re.VERBOSE,
-)
-IDENTIFIER_PATTERN = re.compile(r"_|[a-z][A-Z]|(?i:\bttl$)")
-# A signed URL has an expire time of its own.
-URL_PATTERN = re.compile(r"""(^/|//|\?)(&amp;|[^\s"'<,;|])*""")
-END_FIELD_PATTERN = re.compile(
-    r"(^|[^a-z])(ends?|(stop|clos|delet|remov|purg|drop|evict|unpubli|retir|retain|retent|sunset|takedown)[a-z]*"
-    r"|(show|display|serve|keep)(?=[_ -]until))"
-    r"([._ -](at|on|after|until|date|time|datetime|timestamp|ts|dt|epoch|unix|utc"
-    r"|secs?|seconds|[mun]s|(milli|micro|nano)(s|seconds)))+$",
-    re.IGNORECASE,
-)
-# An offset of a few seconds in these units equals a future time in Unix seconds.
-FINE_UNIT_PATTERN = re.compile(r"[._ -]([un]s|(micro|nano)(s|seconds))$", re.IGNORECASE)
-UNITS_PER_SECOND = (1, 10**3, 10**6, 10**9)
-MAX_ZONE_OFFSET = 14 * 3600
-MIN_NEVER_TIME = 4_070_908_800  # Producers use times from the year 2099 on for "never".
-# The starts of the years 2099, 2100, 3000, 9999 and 10000.
-NEVER_TIMES = (MIN_NEVER_TIME, 4_102_444_800, 32_503_680_000, 253_370_764_800, 253_402_300_800)
+MAX_NAME_LENGTH = 200
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
 NEW_PREFIX_TEXT = "a new --source-prefix to consume the topic from its start"
@@ -120,8 +82,15 @@ class Event(NamedTuple):
     entity_id: int
     vector: Vector | None  # None removes the user or the item.
     offset: int
-    expire_time_ms: int | None = None  # With None, the window of the cluster applies.
+    expire_time_ms: int | None = None  # It is None unless the event inserts an item.
     tombstone_key: bytes | None = None  # Its ID may have leading zeros.
+
+
+class MessageRules(NamedTuple):
+    dimension: int
+    metric: str
+    window_ms: int  # It is 0 if the cluster has no window.
+    ignored_fields: frozenset[str] = frozenset()  # Each is a path in lower case.
 
 
 def parse_id(value: object) -> int:
@@ -144,112 +113,52 @@ def parse_vector(values: Any, dimension: int, metric: str) -> Vector:
     return vector
 
 
-def separate_words(name: str) -> str:
-    return re.sub("([a-z])([A-Z])", r"\1_\2", name)
-
-
-def is_expire_field(name: str) -> bool:
-    return bool(EXPIRE_FIELD_PATTERN.search(separate_words(name)))
-
-
-def is_future_time(text: str, units: tuple[int, ...]) -> bool:
-    """Accepts an ISO 8601 time, as UTC, and a Unix time with any of `units` per second."""
-    times = []
-    with contextlib.suppress(ValueError):
-        if re.match(r"\d{4}-", text):
-            times = [datetime.datetime.fromisoformat(text[:13]).replace(tzinfo=datetime.UTC).timestamp()]
-        else:
-            times = [float(text) / units_per_second for units_per_second in units]
-    return any(time.time() + MAX_ZONE_OFFSET < seconds < MIN_NEVER_TIME for seconds in times)
-
-
-def list_text_field_keys(text: str) -> Iterator[str]:
-    """Yields the keys within `text` whose values are times or durations."""
-    text = URL_PATTERN.sub("", text)
-    is_container = text.lstrip("\"' \t\r\n").startswith(("{", "[")) or '"=>' in text
-    object_start = text.find("{")
-    for match in TEXT_FIELD_PATTERN.finditer(text):
-        key = match["key"]
-        is_entry = is_container and (match["separator"] != ":" or 0 <= object_start < match.start("key"))
-        # Prose also has quoted words before durations, as in "Deadline": 1h 30m.
-        is_quoted_field = match["quote"] and (is_entry or match["time"] or match["number"])
-        if is_quoted_field or IDENTIFIER_PATTERN.search(key) or (match["time"] and key.islower()):
-            yield key
-
-
-def find_expire_field(text: str, name: str, pattern: re.Pattern[str]) -> str | None:
-    words = separate_words(name)
-    units = UNITS_PER_SECOND[2:] if FINE_UNIT_PATTERN.search(words) else UNITS_PER_SECOND
-    is_future_end = END_FIELD_PATTERN.search(words) and is_future_time(text, units)
-    if is_future_end or (pattern.search(text) and is_expire_field(name)):
-        return name
-    return next((f"{name}.{key}" for key in list_text_field_keys(text) if is_expire_field(key)), None)
-
-
-def is_usual_never_time(value: int) -> bool:
-    """Returns whether `value` exceeds any offset, has only nines, or is within a day of NEVER_TIMES."""
-    return (
-        value > 86_400 * 10**9
-        or set(str(value)) == {"9"}
-        or any(abs(value // units - seconds) <= 86_400 for units in (1, 1000) for seconds in NEVER_TIMES)
+@functools.lru_cache(maxsize=10_000)
+def is_expire_time_name(name: str) -> bool:
+    words = re.findall(r"[^\W_]+", re.sub("([a-z])([A-Z])", r"\1_\2", name[-MAX_NAME_LENGTH:]).lower())
+    return bool(EXPIRE_NAME_PATTERN.fullmatch("_".join(words))) or (
+        "." in name and any(map(is_expire_time_name, name.split(".")))
     )
 
 
-def list_offset_keys(entries: list[Any]) -> set[str]:
-    """Returns the end fields for which some entry has a positive integer that is no Unix time."""
-    return {
-        key
-        for entry in entries
-        if isinstance(entry, dict)
-        for key, value in entry.items()
-        if isinstance(value, int)
-        and value > 0
-        and not is_usual_never_time(value)
-        and not any(10**9 <= value // units < MIN_NEVER_TIME for units in UNITS_PER_SECOND)
-        and END_FIELD_PATTERN.search(separate_words(key))
-        and not is_expire_field(key)
-    }
+def check_no_expire_field(container: Any, prefix: str, ignored_fields: frozenset[str]) -> None:
+    """Raises ValueError if a field at any depth of `container` has an expire time name, and is not null."""
+    if type(container) is list:
+        if not {dict, list}.isdisjoint(map(type, container)):
+            for entry in container:
+                check_no_expire_field(entry, prefix, ignored_fields)
+    elif type(container) is dict:
+        for name, value in container.items():
+            is_expire_field = is_expire_time_name(name) and value not in (None, "")
+            if not (is_expire_field or type(value) in (dict, list)):
+                continue
+            if (path := prefix + name).lower() in ignored_fields:
+                continue
+            if is_expire_field:
+                raise ValueError(
+                    f"{path!r:.200} looks like an expire time; copy it into a top-level expire_time_ms, "
+                    f"or pass --ignore-field {path!r:.200}"
+                )
+            check_no_expire_field(value, f"{path}.", ignored_fields)
 
 
-def check_no_expire_time(value: Any, name: str, pattern: re.Pattern[str] = TIME_TEXT_PATTERN) -> None:
-    """Raises ValueError if a field within `value` has the name of an expire time, and matches `pattern`."""
-    if isinstance(value, str) and value.lstrip().startswith(("{", "[")):
-        with contextlib.suppress(ValueError):
-            value = json.loads(value)
-    match value:
-        case dict():
-            fields = {key.lower(): entry for key, entry in value.items()}
-            entry_keys = [text for key in ("key", "name") if isinstance(text := fields.get(key), str)]
-            for key, entry in value.items():
-                if key.lower() == "value" and entry_keys:
-                    for entry_key in entry_keys:
-                        check_no_expire_time(entry, f"{name}.{entry_key}", ENTRY_TIME_PATTERN)
-                elif TYPE_KEY_PATTERN.fullmatch(key):
-                    check_no_expire_time(entry, name, pattern)
-                else:
-                    key_pattern = TIME_TEXT_PATTERN if is_expire_field(key) else pattern
-                    check_no_expire_time(entry, f"{name}.{key}", key_pattern)
-        case list():
-            offset_keys = set() if is_expire_field(name) else list_offset_keys(value)
-            for entry in value:
-                if isinstance(entry, dict):
-                    check_no_expire_time(
-                        {key: entry[key] for key in entry if key not in offset_keys}, name, pattern
-                    )
-                elif isinstance(entry, list) and len(entry) == 2 and isinstance(entry[0], str):
-                    check_no_expire_time(entry[0], name, pattern)
-                    check_no_expire_time(entry[1], f"{name}.{entry[0]}", ENTRY_TIME_PATTERN)
-                else:
-                    check_no_expire_time(entry, name, pattern)
-        case _ if value and (field := find_expire_field(str(value), name, pattern)):
-            raise ValueError(f"{field!r:.60} looks like an expire time; expected a top-level expire_time_ms")
+def compute_window_end(message: Message, window_ms: int) -> int:
+    """The window starts at the message's timestamp, so a replay or a backlog extends no item's lifetime."""
+    timestamp = int(message.timestamp()[1])
+    end_time_ms = (timestamp if timestamp > 0 else time.time_ns() // 10**6) + window_ms
+    if end_time_ms not in EXPIRE_TIMES_MS or is_calendar_number(end_time_ms):
+        raise ValueError(
+            f"the timestamp, which starts the window, is {timestamp}; expected Unix milliseconds"
+        )
+    return end_time_ms
 
 
-def parse_expire_time(fields: dict[str, Any]) -> int | None:
+def parse_expire_time(message: Message, fields: dict[str, Any], rules: MessageRules) -> int:
     if (value := fields.get("expire_time_ms")) is None:
-        for name in fields.keys() - {"type", "id", "vector"}:
-            check_no_expire_time(fields[name], name)
-        return snapknn.NEVER if "expire_time_ms" in fields else None
+        check_no_expire_field(fields, "", rules.ignored_fields)
+        if rules.window_ms == 0 or "expire_time_ms" in fields:
+            return snapknn.NEVER
+        return compute_window_end(message, rules.window_ms)
     if (text := str(value)) in ("-1", str(2**63 - 1)):
         return snapknn.NEVER
     if not (text.isascii() and text.isdigit() and int(text) in EXPIRE_TIMES_MS):
@@ -259,7 +168,7 @@ def parse_expire_time(fields: dict[str, Any]) -> int | None:
     return int(text)
 
 
-def parse_event(message: Message, dimension: int, metric: str) -> Event:
+def parse_event(message: Message, rules: MessageRules) -> Event:
     """Raises ValueError, or RecursionError for deeply nested JSON, if `message` is invalid."""
     if message.value() is None:
         entity_type, _, id_text = (message.key() or b"").decode().partition(":")
@@ -269,8 +178,9 @@ def parse_event(message: Message, dimension: int, metric: str) -> Event:
     fields = json.loads(message.value())
     if not isinstance(fields, dict) or str(fields.get("type")) not in ENTITY_TYPES:
         raise ValueError("the value is not a JSON object whose type is user, item or takedown")
-    vector = None if fields["type"] == "takedown" else parse_vector(fields.get("vector"), dimension, metric)
-    time_ms = parse_expire_time(fields) if fields["type"] == "item" else None
+    values = fields.pop("vector", None)
+    vector = None if fields["type"] == "takedown" else parse_vector(values, rules.dimension, rules.metric)
+    time_ms = parse_expire_time(message, fields, rules) if fields["type"] == "item" else None
     return Event(ENTITY_TYPES[fields["type"]], parse_id(fields.get("id")), vector, message.offset(), time_ms)
 
 
@@ -360,28 +270,18 @@ def erase_invalid_messages(path: Path, source_name: str, tombstones: list[Event]
         )
 
 
-def write_events(
-    client: snapknn.Client, events: list[Event], source: snapknn.Source, has_window: bool
-) -> None:
+def write_events(client: snapknn.Client, events: list[Event], source: snapknn.Source) -> None:
     """Has the same effect as one request per event."""
     request_events: list[Event] = []
     deleted_user_ids: set[int] = set()
-    has_times: bool | None = None
     for event in events:
-        is_user, is_insert = event.entity_type == "user", event.vector is not None
-        has_time = event.expire_time_ms is not None
-        # A deletion ends a user's exclusions, so no insert replaces it. A window applies to a whole request.
-        differs = (
-            event.entity_id in deleted_user_ids if is_user else has_window and has_times == (not has_time)
-        )
-        if is_insert and differs:
+        if event.entity_type == "user" and event.vector is None:
+            deleted_user_ids.add(event.entity_id)
+        # A deletion ends a user's exclusions, so no insert replaces it.
+        elif event.entity_type == "user" and event.entity_id in deleted_user_ids:
             send_request(client, request_events, source._replace(next_offset=event.offset))
             source = source._replace(expected_offset=event.offset)
-            request_events, deleted_user_ids, has_times = [], set(), None
-        if is_user and not is_insert:
-            deleted_user_ids.add(event.entity_id)
-        elif is_insert and not is_user:
-            has_times = has_time
+            request_events, deleted_user_ids = [], set()
         request_events.append(event)
     send_request(client, request_events, source)
 
@@ -399,7 +299,7 @@ def send_request(client: snapknn.Client, events: list[Event], source: snapknn.So
         deleted_user_ids=users.keys() - live_users.keys(),
         item_ids=live_items.keys(),
         item_vectors=live_items.values(),
-        expire_times=[times[item_id] for item_id in live_items] if any(times.values()) else None,
+        expire_times=[times[item_id] for item_id in live_items] if live_items else None,
         expired_item_ids=items.keys() - live_items.keys(),
         source=source,
     )
@@ -413,12 +313,13 @@ class PartitionWriter:
     applied message, and an upper bound of the applied messages' timestamps.
     """
 
-    def __init__(self, client: snapknn.Client, source_name: str, database_path: Path, status: Any) -> None:
+    def __init__(
+        self, client: snapknn.Client, source_name: str, database_path: Path, rules: MessageRules
+    ) -> None:
         self.client = client
         self.source_name = source_name
         self.database_path = database_path
-        self.dimension, self.metric = status["dimension"], status["metric"]
-        self.has_window = status["window_ms"] > 0
+        self.rules = rules
         self.fingerprint_source_name = get_auxiliary_name("fingerprint", source_name)
         self.timestamp_source_name = get_auxiliary_name("timestamp", source_name)
         self.checkpoint_source_name = get_auxiliary_name("checkpoint", source_name)
@@ -448,6 +349,9 @@ class PartitionWriter:
         checkpoint_offset = self.checkpoint // CHECKPOINT_HASH_COUNT - 1
         return checkpoint_offset if first_message.offset() <= checkpoint_offset < offset else offset
 
+    def has_advanced(self) -> bool:
+        return (self.next_offset or 0) > self.verified_offset
+
     def create_log_error(self, offset: int, evidence: str) -> ConsumerError:
         return ConsumerError(
             f"source {self.source_name} has offset {offset}, but {evidence}, {RECREATED_TEXT}"
@@ -469,12 +373,7 @@ class PartitionWriter:
         while offset < next_offset:
             events = self.extract_events([message for message in messages if message.offset() >= offset])
             try:
-                write_events(
-                    self.client,
-                    events,
-                    snapknn.Source(self.source_name, offset, next_offset),
-                    self.has_window,
-                )
+                write_events(self.client, events, snapknn.Source(self.source_name, offset, next_offset))
                 break
             except snapknn.ConflictError as conflict:  # Another consumer has applied some of the messages.
                 offset = conflict.stored_offset
@@ -486,7 +385,7 @@ class PartitionWriter:
         events, failures = [], []
         for message in messages:
             try:
-                events.append(parse_event(message, self.dimension, self.metric))
+                events.append(parse_event(message, self.rules))
             except (ValueError, RecursionError) as error:
                 failures.append((message, str(error)))
         try:
@@ -616,6 +515,8 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
         }
     )
     topic, brokers, status = arguments.topic, arguments.brokers.split(","), client.get_status()
+    ignored_fields = frozenset(path.lower() for path in arguments.ignore_field)
+    rules = MessageRules(status["dimension"], status["metric"], status["window_ms"], ignored_fields)
     source_prefix = arguments.source_prefix or topic
     database_path = arguments.invalid_message_database.absolute()
     partitions = list_partitions(consumer, topic, brokers)
@@ -628,27 +529,34 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
             logging.warning("cannot list the partitions of %s, and will retry: %s", topic, error)
             return partitions
 
-    def consume_until_refresh(topic_id: int) -> bool:
+    def consume_until_verification(topic_id: int) -> bool:
         """Each partition is read from its start, verified, and then continued at its stored offset.
 
         A partition is pending until it passes that offset or reaches its end, which may take longer than the
         refresh interval. Returns whether one is still pending after `progress_timeout`.
+
+        A verification fetches up to megabytes per partition. It is repeated only if the topic has no ID to
+        compare, and then only once new messages have arrived.
         """
         consumer.assign([TopicPartition(topic, partition, OFFSET_BEGINNING) for partition in partitions])
         writers: dict[int, PartitionWriter] = {}
         refresh_time = time.monotonic() + arguments.refresh_interval
         pending_partitions, deadline = set(partitions), time.monotonic() + progress_timeout
-        while pending_partitions or time.monotonic() < refresh_time:
-            if pending_partitions and time.monotonic() >= refresh_time:
-                if time.monotonic() >= deadline:
+        is_verification_due = False
+        while True:
+            if time.monotonic() >= refresh_time:
+                if pending_partitions and time.monotonic() >= deadline:
                     return True
                 if (
-                    set(refresh_partitions()) != set(partitions)
+                    set(refresh_partitions()) != {entry.partition for entry in consumer.assignment()}
                     or verify_topic_id(client, brokers, topic, source_prefix) != topic_id
                 ):
-                    break
+                    return False
+                is_verification_due = topic_id == 0 and not pending_partitions
                 refresh_time = time.monotonic() + arguments.refresh_interval
             batches, ended_partitions = poll_batches(consumer)
+            if is_verification_due and (batches or any(writer.has_advanced() for writer in writers.values())):
+                return False
             pending_partitions -= ended_partitions
             for position in consumer.position([TopicPartition(topic, partition) for partition in writers]):
                 writer = writers[position.partition]
@@ -657,12 +565,12 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
                 # Until a message follows the seek, the position is still that of the verification.
                 elif writer.next_offset is not None and position.offset > writer.next_offset:
                     writer.ingest_messages([], position.offset)
-                if (writer.next_offset or 0) > writer.verified_offset:
+                if writer.has_advanced():
                     pending_partitions.discard(position.partition)
             for partition, messages in batches.items():
                 pending_partitions.add(partition)
                 writers[partition] = PartitionWriter(
-                    client, f"{source_prefix}/{partition}", database_path, status
+                    client, f"{source_prefix}/{partition}", database_path, rules
                 )
                 consumer.seek(
                     TopicPartition(topic, partition, writers[partition].verify_log(consumer, messages[0]))
@@ -670,12 +578,11 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
                 initialize_source(client, get_auxiliary_name("topic", source_prefix), topic_id)
                 # A slow verification must not use up the time for ingestion.
                 refresh_time = time.monotonic() + arguments.refresh_interval
-        return False
 
     store_start_offsets(client, consumer, topic, source_prefix)
     while True:
         try:
-            has_timed_out = consume_until_refresh(verify_topic_id(client, brokers, topic, source_prefix))
+            has_timed_out = consume_until_verification(verify_topic_id(client, brokers, topic, source_prefix))
             progress_timeout = 2 * progress_timeout if has_timed_out else FIRST_PROGRESS_TIMEOUT
         except OffsetError as error:  # It is harmless if retention has deleted only applied messages.
             offset = client.get_offset(f"{source_prefix}/{error.partition}")
@@ -755,6 +662,13 @@ def main() -> None:
         type=Path,
         default="invalid-messages.sqlite",
         help="an SQLite file on a persistent disk (default: %(default)s)",
+    )
+    consume_command.add_argument(
+        "--ignore-field",
+        action="append",
+        default=[],
+        metavar="PATH",
+        help="apply items although this field, or one within it, is named like an expire time (repeatable)",
     )
     consume_command.add_argument(
         "--refresh-interval",

@@ -480,3 +480,36 @@ def test_past_date_partition_of_rows_without_expire_times_is_accepted(module_clu
     run_command(*arguments)
     write_partitions(tmp_path, "dt", ["2096-10-02"], expire_time_ms=None)
     assert '"dt" looks like an expire time' in get_error_output(*arguments)
+
+
+def write_part(path, item_ids, vector=VECTORS[0], **fields):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    rows = [{"id": item_id, "vector": vector.tolist(), **fields} for item_id in item_ids]
+    path.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
+    return path
+
+
+def test_only_known_marker_files_are_skipped(empty_cluster, tmp_path):
+    names = ["_ben_.jsonl", ".net/part-0.jsonl", ".38.jsonl", "_unknown/0.jsonl", "_metadata/0.jsonl"]
+    names += ["_started_young.jsonl", "_committed_1.jsonl", "._.jsonl", "_SUCCESS.jsonl", "_part"]
+    for item_id, name in enumerate(names):
+        write_part(tmp_path / name, [item_id])
+    for name in ("_SUCCESS", ".DS_Store", ".38.jsonl.crc", "lost+found/#12", ".ipynb_checkpoints/a.jsonl"):
+        write_part(tmp_path / name, [99])
+    (tmp_path / "_DONE").touch()
+    (tmp_path / "._a.jsonl").write_bytes(b"\0\5\x16\7\0\2")
+    arguments = [empty_cluster, "import", "--dry-run", "--items"]
+    for paths in ([tmp_path], sorted(tmp_path.iterdir())):
+        result = run_command(*arguments, *paths)
+        assert f"Checked {len(names)} items" in result.stdout
+        assert "lost+found is skipped" in result.stderr
+    for name in (".part-1.jsonl.inprogress", ".hive-staging_1/000000_0"):
+        write_part(tmp_path / name, [98])
+        assert name.partition("/")[0] in get_error_output(*arguments, tmp_path)
+
+
+def test_backup_accepts_the_root_of_a_new_volume(empty_cluster, tmp_path):
+    (tmp_path / "lost+found").mkdir()
+    run_command(empty_cluster, "backup", "--directory", tmp_path)
+    assert (tmp_path / "manifest.json").exists()
+    assert "not an empty directory" in get_error_output(empty_cluster, "backup", "--directory", tmp_path)

@@ -21,7 +21,7 @@ import snapknn
 from tests.support.client import wait_until
 from tests.support.cluster import REPOSITORY_DIRECTORY
 from tests.support.tcp_proxy import start_tcp_proxy
-from tests.tools.durations import CONTAINERS_WITH_DEADLINES, TEXTS_WITH_DURATIONS, TEXTS_WITHOUT_DURATIONS
+from tests.tools.expire_names import CAPTIONS, EXPIRE_TIME_NAMES, ORDINARY_NAMES
 
 PARTITION_COUNT = 4  # The mock cluster creates a topic with this many.
 HAS_TOPIC_IDS = confluent_kafka.libversion()[1] >= 0x02040000
@@ -487,62 +487,70 @@ def test_expire_times_of_messages_apply(start_cluster, tmp_path):
     fields += [{"expires_at": time_ms}, {"metadata": {"expire_time_ms": time_ms}}, {"ttl": 60}]
     topic = Topic()
     topic.produce_messages(
-        [(None, create_upsert("item", index)[1] | extra) for index, extra in enumerate(fields)]
+        [(None, create_upsert("item", index)[1] | extra) for index, extra in enumerate(fields)],
+        timestamp=3 * 10**12,
     )
     feed.consume_until(topic, len(fields))
-    window_end_ms = feed.client.take_snapshot().statistics["window_start_ms"] + 10**9
+    window_end_ms = 3 * 10**12 + 10**9
     times = [feed.client.get_item(item_id).expire_time_ms for item_id in feed.list_items()]
     assert times == [time_ms, window_end_ms, snapknn.NEVER, time_ms]
     assert [row[0] for row in feed.read_invalid_messages()] == list(range(4, len(fields)))
 
 
-def test_only_fields_with_a_time_make_an_item_invalid(feed):
+def test_window_starts_at_the_timestamp_of_the_message(start_cluster, tmp_path):
+    window_ms, now_ms = 10**9, time.time_ns() // 10**6
+    feed = Feed(start_cluster(node_count=1, dimension=1, k=1, window_ms=window_ms).endpoints[0], tmp_path)
+    timestamps = [now_ms - 2 * window_ms, now_ms - window_ms // 2, now_ms // 1000, now_ms * 1000]
+    topic = Topic()
+    for item_id, timestamp in enumerate(timestamps):
+        topic.produce_items([item_id], timestamp=timestamp)
+    for prefix in ("backlog", "replay"):
+        feed.consume_until(topic, len(timestamps), "--source-prefix", prefix, source_name=f"{prefix}/0")
+        assert feed.list_items() == [1]
+        assert feed.client.get_item(1).expire_time_ms == timestamps[1] + window_ms
+    assert {row[0] for row in feed.read_invalid_messages()} == {2, 3}
+
+
+def test_only_the_name_of_an_unread_field_makes_an_item_invalid(feed):
     time_ms = 4 * 10**12
-    harmless = [
-        {"is_expired": False},
-        {"hashtags": ["deadline", "2027"]},
-        {"labels": [["expired film", 0.9], ["expired film", "35mm"]]},
-        {"expiry_policy": "v2"},
-        {"expires_at": ""},
-        {"bottle": 5, "title": "[1"},
-        {
-            "labels": [
-                {"key": "expired film", "value": {"doubleValue": 0.9}},
-                ["expired film", {"size": "35mm"}],
-            ]
-        },
-        {"exp": {"variant": 3}},
-    ]
-    unread = [
-        {"ttlSeconds": 60},
-        {"expTimeMs": time_ms},
-        {"tags": [{"Key": "ttl", "Value": "60"}]},
-        {"tags": [{"name": "expires_at", "value": time_ms, "type": "int"}]},
-        {"ttl-ms": "6s"},
-        {"valid_until": "2030-01-01"},
-        {"expiry": {"ms": time_ms}},
-        {"attributes": [{"key": "exp", "value": {"intValue": str(time_ms)}}]},
-        {"attributes": [{"key": "retention", "value": {"ttl_days": 0.5}}]},
-        {"attributes": [["retention", {"valid_until": {"string": "12/31/27"}}]]},
-        {"exp": {"long": time_ms}},
-        {"exp": {"N": str(time_ms)}},
-        {"exp": {"$date": {"$numberLong": str(time_ms)}}},
-        {"tags": [{"key": 7, "name": "ttl", "value": 60}]},
-        {"tags": [{"key": "field_7", "name": "ttl", "value": 60}]},
-    ]
-    entry_values = ("7 days", "24h0m0s", "24:00:00", "7D", ["3600"], {"$date": {"$numberLong": str(time_ms)}})
-    unread += [{"tags": [{"key": "ttl", "value": value}]} for value in entry_values]
-    unread += [{"expire_time_ms": None, "expires_at": time_ms}, {"licenses": [{"expire_time_ms": time_ms}]}]
-    unread += [
-        {"metadata": value} for value in (json.dumps({"ttl": 6}), [["ttl", 6]], [{"key": "ttl", "value": 6}])
-    ]
+    valid = [{"caption": caption} for caption in CAPTIONS] + [dict.fromkeys(ORDINARY_NAMES, time_ms)]
+    valid += [{"expires_at": None}, {"expires_at": ""}, {"tags": ["ttl", 60, ["ttl", 60]]}]
+    valid += [{"expire_time_ms": time_ms, "ttl": 60}, {"dns": [{"ttl": 60}]}, {"URL": {"expires": time_ms}}]
+    invalid = [{name: time_ms} for name in EXPIRE_TIME_NAMES]
+    invalid += [{"expire_time_ms": None, "expires_at": time_ms}, {"licenses": [1, [{"ttl": 0}]]}]
+    invalid += [{"expiry": {"$date": time_ms}}, {"url": {"ttl": 60}}]
     topic = Topic()
     topic.produce_messages(
-        [(None, create_upsert("item", index)[1] | extra) for index, extra in enumerate(harmless + unread)]
+        [(None, create_upsert("item", index)[1] | extra) for index, extra in enumerate(valid + invalid)]
     )
-    feed.consume_until(topic, len(harmless + unread))
-    assert feed.list_items() == list(range(len(harmless)))
-    assert len(feed.read_invalid_messages()) == len(unread)
+    feed.consume_until(topic, len(valid + invalid), "--ignore-field", "dns", "--ignore-field", "url.Expires")
+    assert feed.list_items() == list(range(len(valid)))
+    assert len(feed.read_invalid_messages()) == len(invalid)
+
+
+def test_idle_consumer_reads_no_message_again(feed, monkeypatch):
+    topic = Topic()
+    topic.produce_items([1, 2, 3])
+    feed.consume_until(topic, 3)
+    feed.wait_for_checkpoint(topic)
+    listing_counter, read_offsets = itertools.count(), []
+
+    class RecordingConsumer(confluent_kafka.Consumer):
+        def list_topics(self, topic, timeout):
+            if read_offsets and next(listing_counter) == 3:
+                raise SystemExit
+            return super().list_topics(topic, timeout=timeout)
+
+        def poll(self, timeout):
+            if (message := super().poll(timeout)) is not None and not message.error():
+                read_offsets.append(message.offset())
+            return message
+
+    monkeypatch.setattr(confluent_kafka, "Consumer", RecordingConsumer)
+    monkeypatch.setattr(sys, "argv", ["", *feed.build_arguments(topic, "--refresh-interval", "1")])
+    with pytest.raises(SystemExit):
+        runpy.run_path(str(COMMAND[1]), run_name="__main__")
+    assert read_offsets.count(0) == 1
 
 
 def test_broker_that_gave_no_topic_id_is_asked_last(monkeypatch):
@@ -683,72 +691,15 @@ def test_delayed_consumer_stores_no_erased_message(feed):
             offset=lambda: offset, timestamp=lambda: (1, 1000), key=lambda: b"user:7", value=lambda: value
         )
 
-    create_writer = runpy.run_path(str(COMMAND[1]))["PartitionWriter"]
+    example = runpy.run_path(str(COMMAND[1]))
+    create_writer = example["PartitionWriter"]
     arguments = (
         feed.client,
         "events/0",
         feed.directory / "invalid-messages.sqlite",
-        feed.client.get_status(),
+        example["MessageRules"](dimension=1, metric="l2", window_ms=0),
     )
     messages = [create_message(0, b"private"), create_message(1, None)]
     create_writer(*arguments).extract_events(messages)
     create_writer(*arguments).extract_events(messages[:1])
     assert feed.read_invalid_messages() == []
-
-
-def test_future_end_times_and_fields_within_text_make_an_item_invalid():
-    parse_expire_time, time_ms = runpy.run_path(str(COMMAND[1]))["parse_expire_time"], 4 * 10**12
-    texts = [
-        "lang=en;ttl=3600",
-        f"{{'expires_at': {time_ms}}}",
-        f'"expire_time_ms"=>"{time_ms}"',
-        "<ttl>60</ttl>",
-    ]
-    texts += ["rules:\n  - ttl: 5 # days", 'title="a b" ttl=7d', "Map(a -> b, ttl -> 60)", "[('ttl', 60)]"]
-    texts += ["url=https://example.com/a,ttl=60", "a: b\nexpires: 2096-10-02 07:06", "ExpiresIn=60 lang=en"]
-    texts += ["{'expires': datetime.datetime(2096, 10, 2)}", f'<clip id="1" expires="{time_ms}"/>']
-    texts += CONTAINERS_WITH_DEADLINES
-    unread = [{"end_ts": time_ms}, {"meta": {"deleteAt": time_ms // 1000}}, {"end_date": "2096-10-02"}]
-    for fields in unread + [{"attributes": text} for text in texts + TEXTS_WITH_DURATIONS]:
-        with pytest.raises(ValueError, match="looks like an expire time"):
-            parse_expire_time(fields)
-
-    texts = [
-        "my deadline -> 2 hours left",
-        "Ping shows TTL=64, why?",
-        "Deadline = 5 PM",
-        "Deadline: 2096-10-02",
-    ]
-    texts += ["https://example.com/a?b=c,d&amp;Expires=1900000000", "/a?b=c&expires_at=1900000000", "ttl=0"]
-    texts += [
-        "the_deadline_guy: 3 tips",
-        '[4K] "Expired film": 35mm test',
-        "['deadline', '2027']",
-        "=a" * 100_000,
-    ]
-    harmless = [{"end_ts": 1_500_000_000_000}, {"end_date": "9999-12-31"}, {"release_date": "2096-10-02"}]
-    harmless += [{name: 3 * 10**9} for name in ("deleted_by", "byte_end", "position_end", "clip_end_us")]
-    for fields in harmless + [{"attributes": text} for text in texts + TEXTS_WITHOUT_DURATIONS]:
-        assert parse_expire_time(fields) is None
-
-
-def test_end_times_in_other_units_make_an_item_invalid():
-    parse_expire_time, seconds = runpy.run_path(str(COMMAND[1]))["parse_expire_time"], 4 * 10**9
-    values = {"end_micros": seconds * 10**6, "delete_at_us": seconds * 10**6, "end_ts_ns": seconds * 10**9}
-    values |= {"end_sec": seconds, "show_until": seconds * 1000, "end_ts": {"seconds": seconds}}
-    values |= {"rights": [{"end_ts": 1_500_000_000}, {"end_ts": 0}, {"end_ts": seconds}]}
-    for name, value in values.items():
-        with pytest.raises(ValueError, match="looks like an expire time"):
-            parse_expire_time({name: value})
-
-
-def test_scene_offsets_in_nanoseconds_are_no_end_times():
-    scenes = [{"end_time": seconds * 10**9} for seconds in (3, 9, 15)]
-    assert runpy.run_path(str(COMMAND[1]))["parse_expire_time"]({"scenes": scenes}) is None
-
-
-@pytest.mark.parametrize("never", [4_102_444_800, 4_102_444_800_000, 253_402_300_799, 10**13 - 1, 2**63 - 1])
-def test_time_for_never_hides_no_end_time(never):
-    rights = [{"end_ts": int(time.time()) + 3 * 86_400}, {"end_ts": never}]
-    with pytest.raises(ValueError, match="end_ts"):
-        runpy.run_path(str(COMMAND[1]))["parse_expire_time"]({"rights": rights})

@@ -100,10 +100,17 @@ void CopyShards(const ExportOptions& options, const client::SnapshotLease& lease
   }
 }
 
+// The root of a new ext4 volume has only lost+found.
+bool IsUnusedDirectory(const std::filesystem::path& path) {
+  return is_directory(path) &&
+         std::ranges::all_of(std::filesystem::directory_iterator(path),
+                             [](const auto& entry) { return entry.path().filename() == "lost+found"; });
+}
+
 }  // namespace
 
 void RunExport(const ExportOptions& options) {
-  if (exists(options.directory) && !(is_directory(options.directory) && is_empty(options.directory))) {
+  if (exists(options.directory) && !IsUnusedDirectory(options.directory)) {
     throw Error(ErrorCode::kInvalid, "--directory {} exists and is not an empty directory",
                 options.directory.string());
   }

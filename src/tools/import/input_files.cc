@@ -12,6 +12,7 @@
 
 #include "base/error.h"
 #include "tools/formats/file_format.h"
+#include "tools/formats/mapped_file.h"
 #include "tools/import/transaction_logs.h"
 
 namespace snapknn::transfer {
@@ -41,10 +42,20 @@ NameKey SplitName(std::string_view name) {
 }
 
 bool IsMarkerFile(const fs::path& path) {
+  static const std::regex kMarkerName(
+      R"(_SUCCESS|_(common_)?metadata|.*[.]crc|.*_[$]folder[$]|[.](DS_Store|gitignore|gitattributes))");
+  constexpr std::string_view kAppleDoubleMagicNumber("\0\5\26\7", 4);
   const std::string name = path.filename();
-  return name == "_SUCCESS" || name == "_metadata" || name == "_common_metadata" ||
-         name.starts_with("_committed_") || name.starts_with("_started_") || name.ends_with(".crc") ||
-         name.ends_with("_$folder$");
+  if (std::regex_match(name, kMarkerName) || IsTransactionMarker(name)) return true;
+  if ((!name.starts_with('.') && !name.starts_with('_')) || !is_regular_file(path)) return false;
+  if (!path.has_extension() && fs::is_empty(path)) return true;
+  return name.starts_with("._") && formats::MappedFile(path).GetBytes().starts_with(kAppleDoubleMagicNumber);
+}
+
+// File systems and tools keep their own data, or deleted and earlier versions of files, in these directories.
+bool IsSystemDirectory(const fs::path& path) {
+  static const std::regex kName(R"(lost[+]found|[.](git|ipynb_checkpoints|snapshot|zfs|Trash(es|-\d+)?))");
+  return std::regex_match(path.filename().native(), kName) || path.native().ends_with("/.cache/huggingface");
 }
 
 using SortKey = std::vector<std::pair<NameKey, std::string>>;
@@ -59,21 +70,30 @@ SortKey ComputeSortKey(fs::path path) {
   return key;
 }
 
-PathList ListPartFiles(const fs::path& directory) {
-  std::set<std::pair<SortKey, fs::path>> sorted_files;
-  for (fs::recursive_directory_iterator entry(directory, fs::directory_options::follow_directory_symlink),
-       end;
-       entry != end; ++entry) {
-    const fs::path& path = entry->path();
-    // Spark hides the same names. A name with "=" is the directory of a partition.
-    const std::string name = path.filename();
-    if (name.starts_with('.') || (name.starts_with('_') && name.find('=') == std::string::npos) ||
-        IsMarkerFile(path)) {
-      entry.disable_recursion_pending();
-    } else if (!entry->is_directory()) {
-      sorted_files.emplace(ComputeSortKey(path), path);
+using SortedFiles = std::set<std::pair<SortKey, fs::path>>;
+
+// The errors of recursive_directory_iterator would not name the subdirectory that cannot be read.
+void CollectPartFiles(const fs::path& directory, SortedFiles& files, PathList& skipped_paths) {
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
+    const fs::path& path = entry.path();
+    if (!entry.is_directory()) {
+      if (!IsMarkerFile(path)) files.emplace(ComputeSortKey(path), path);
+    } else if (IsSystemDirectory(path)) {
+      skipped_paths.push_back(path);
+    } else {
+      CheckIsNoStagingDirectory(path);
+      CollectPartFiles(path, files, skipped_paths);
     }
   }
+  if (error)
+    throw Error(ErrorCode::kInvalid, "{}: cannot list the directory: {}", directory.string(),
+                error.message());
+}
+
+PathList ListPartFiles(const fs::path& directory, PathList& skipped_paths) {
+  SortedFiles sorted_files;
+  CollectPartFiles(directory, sorted_files, skipped_paths);
   if (sorted_files.empty())
     throw Error(ErrorCode::kInvalid, "{}: the directory has no part files", directory.string());
   PathList files;
@@ -274,13 +294,15 @@ fs::path RemoveCodecExtension(fs::path path) {
   return path;
 }
 
-PathList ExpandDirectories(const PathList& paths) {
+PathList ExpandDirectories(const PathList& paths, PathList& skipped_paths) {
   PathList files;
   for (const fs::path& path : paths) {
-    if (is_directory(path)) {
-      std::ranges::move(ListPartFiles(path), std::back_inserter(files));
-    } else if (!IsMarkerFile(path)) {
-      files.push_back(path);
+    if (!is_directory(path)) {
+      if (!IsMarkerFile(path)) files.push_back(path);
+    } else if (paths.size() > 1 && IsSystemDirectory(path)) {  // A glob may have supplied it.
+      skipped_paths.push_back(path);
+    } else {
+      std::ranges::move(ListPartFiles(path, skipped_paths), std::back_inserter(files));
     }
   }
   if (files.empty() && !paths.empty())

@@ -10,9 +10,10 @@ namespace snapknn::transfer {
 using PathList = std::vector<std::filesystem::path>;
 
 // Replaces each directory with the files below it, ordered by name and by the values of the numbers in the
-// names. Leaves out marker files such as _SUCCESS. Throws Error(kInvalid) if nothing remains, or if a
-// file may hold deleted or uncommitted rows.
-PathList ExpandDirectories(const PathList& paths);
+// names. Leaves out marker files such as _SUCCESS, and directories such as lost+found, which it appends to
+// `skipped_paths`. Throws Error(kInvalid) if nothing remains, or if a file may hold deleted or uncommitted
+// rows.
+PathList ExpandDirectories(const PathList& paths, PathList& skipped_paths);
 
 // Returns `companion_files`, which `flag` named, in the order of the `vector_files` that they belong to. A
 // shell sorts 1.npy before 10.npy, but 10_ids.npy before 1_ids.npy, so the files are paired by the parts of

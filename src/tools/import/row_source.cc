@@ -64,9 +64,23 @@ bool IsDescriptionFile(const std::filesystem::path& path, const formats::TableOp
   return !has_row;
 }
 
+// Flink, rsync and editors write to a name such as .part-0.jsonl.inprogress, and rename the complete file.
+void CheckIsNoTemporaryFile(const std::filesystem::path& path, const PathList& arguments) {
+  static const std::regex kFormatExtension("[.]([ct]sv|jsonl?|ndjson|parquet|npy|fvecs|fbin)",
+                                           std::regex::icase);
+  if (!path.filename().native().starts_with('.') ||
+      std::regex_match(RemoveCodecExtension(path).extension().native(), kFormatExtension) ||
+      std::ranges::find(arguments, path) != arguments.end())
+    return;
+  throw Error(ErrorCode::kInvalid,
+              "{} is a hidden file without the extension of a format, so it may be incomplete; rename it, or "
+              "move it out of the directory",
+              path.string());
+}
+
 PathList ListDataFiles(const PathList& arguments, const formats::TableOptions& options,
                        const std::filesystem::path& progress_file, PathList& skipped_files) {
-  PathList paths = ExpandDirectories(arguments);
+  PathList paths = ExpandDirectories(arguments, skipped_files);
   std::erase_if(paths, [&](const auto& path) { return formats::IsFileOfOutput(path, progress_file); });
   if (paths.empty() && !arguments.empty()) {
     throw Error(ErrorCode::kInvalid, "{} has no other file than --progress-file {}", arguments[0].string(),
@@ -77,6 +91,7 @@ PathList ListDataFiles(const PathList& arguments, const formats::TableOptions& o
   for (const auto& path : paths)
     (IsDescriptionFile(path, options) ? description_files : data_files).push_back(path);
   if (data_files.empty()) return paths;  // Their readers say why these files have no rows.
+  for (const auto& path : data_files) CheckIsNoTemporaryFile(path, arguments);
   CheckNoBackupCopies(arguments, data_files);
   std::ranges::move(description_files, std::back_inserter(skipped_files));
   return data_files;

@@ -1,6 +1,7 @@
 #include "tools/import/transaction_logs.h"
 
 #include <boost/json.hpp>
+#include <functional>
 #include <map>
 #include <optional>
 #include <regex>
@@ -51,7 +52,7 @@ void CheckHasNoTransactionLog(const fs::path& file) {
 }
 
 bool IsStagingDirectory(const std::string& name) {
-  return name == "_temporary" || name.starts_with(".spark-staging-");
+  return name == "_temporary" || name.starts_with(".spark-staging-") || name.starts_with(".hive-staging");
 }
 
 // A Spark job stages its output in the table's directory, which is above the partitions' directories.
@@ -66,14 +67,7 @@ void CheckJobIsFinished(const fs::path& file) {
                   directory.parent_path().string());
     }
     if (!is_in_table) continue;
-    for (const std::string& name : ListReadableNames(directory)) {
-      if (!IsStagingDirectory(name)) continue;
-      throw Error(
-          ErrorCode::kInvalid,
-          "{} exists, so a Spark job has not finished; let it finish, or if it has failed, delete its "
-          "part files and that directory",
-          (directory / name).string());
-    }
+    for (const std::string& name : ListReadableNames(directory)) CheckIsNoStagingDirectory(directory / name);
     is_in_table &= directory.filename().native().find('=') != std::string::npos;
   }
 }
@@ -83,7 +77,8 @@ void CheckJobIsFinished(const fs::path& file) {
 class DatabricksMarkers {
  public:
   explicit DatabricksMarkers(const fs::path& directory) {
-    const std::vector<std::string> names = ListReadableNames(directory);
+    std::vector<std::string> names = ListReadableNames(directory);
+    std::erase_if(names, std::not_fn(IsTransactionMarker));
     for (const std::string& name : names) {
       if (name.starts_with(kStartPrefix)) open_markers_[name.substr(kStartPrefix.size())] = name;
     }
@@ -143,6 +138,19 @@ class DatabricksMarkers {
 };
 
 }  // namespace
+
+bool IsTransactionMarker(const std::string& name) {
+  static const std::regex kPattern(R"(_(started|committed)_(vacuum)?\d+)");
+  return std::regex_match(name, kPattern);
+}
+
+void CheckIsNoStagingDirectory(const fs::path& path) {
+  if (!IsStagingDirectory(path.filename())) return;
+  throw Error(ErrorCode::kInvalid,
+              "{} exists, so a Spark job has not finished; let it finish, or if it has failed, delete its "
+              "part files and that directory",
+              path.string());
+}
 
 void CheckFilesAreCommitted(std::span<const fs::path> files) {
   std::map<fs::path, DatabricksMarkers> markers_by_directory;

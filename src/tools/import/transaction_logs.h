@@ -3,8 +3,15 @@
 
 #include <filesystem>
 #include <span>
+#include <string>
 
 namespace snapknn::transfer {
+
+// Recognizes the files _started_ID and _committed_ID of a Databricks job.
+bool IsTransactionMarker(const std::string& name);
+
+// Throws Error(kInvalid) if `path` is where an unfinished job stages its output.
+void CheckIsNoStagingDirectory(const std::filesystem::path& path);
 
 // Throws Error(kInvalid) if one of `files` belongs to a Delta Lake, Hudi, Iceberg or Spark streaming table or
 // to an unfinished Spark job, or if Databricks has replaced it or not committed it. The metadata is searched

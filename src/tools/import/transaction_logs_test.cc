@@ -8,6 +8,11 @@
 namespace snapknn::transfer::transaction_logs_test {
 namespace {
 
+PathList ExpandPath(const std::filesystem::path& path) {
+  PathList skipped_paths;
+  return ExpandDirectories({path}, skipped_paths);
+}
+
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -19,7 +24,7 @@ class TransactionLogsTest : public testing::Test {
   }
 
   static void ExpectRefusal(const std::filesystem::path& path, const std::string& message) {
-    EXPECT_THAT([&] { ExpandDirectories({path}); }, ThrowsMessage<Error>(HasSubstr(message))) << path;
+    EXPECT_THAT([&] { ExpandPath(path); }, ThrowsMessage<Error>(HasSubstr(message))) << path;
   }
 
   formats::TemporaryDirectory directory;
@@ -33,7 +38,7 @@ TEST_F(TransactionLogsTest, RefusesEveryPathToATablesFiles) {
     const auto file = CreateFile(table + "/data/day=1/part-0.parquet");
     const auto link = directory.GetPath() / (table + ".parquet");
     create_symlink(file, link);
-    EXPECT_EQ(ExpandDirectories({link}), PathList{link});
+    EXPECT_EQ(ExpandPath(link), PathList{link});
     CreateFile(fmt::format("{}/{}", table, log));
     for (const auto& path : {file, relative(file), link, file.parent_path(), directory.GetPath() / table})
       ExpectRefusal(path, "is a transaction log");
@@ -45,7 +50,7 @@ TEST_F(TransactionLogsTest, AcceptsFilesBesideATable) {
   CreateFile("metadata/model.metadata.json");
   CreateFile("_temporary/0/part-0.parquet");
   CreateFile("plain/day=1/part-0.parquet");
-  EXPECT_EQ(ExpandDirectories({directory.GetPath() / "table/../plain/day=1"}).size(), 1);
+  EXPECT_EQ(ExpandPath(directory.GetPath() / "table/../plain/day=1").size(), 1);
 }
 
 TEST_F(TransactionLogsTest, RefusesTheFilesOfAnUnfinishedSparkJob) {
@@ -65,14 +70,14 @@ TEST_F(TransactionLogsTest, AcceptsOnlyTheCommittedFilesOfDatabricks) {
   ExpectRefusal(first, "_committed_1 does not list it");
   CreateFile("_committed_1", R"({"added":["part-0-tid-1-a.parquet"],"removed":[]})");
   CreateFile("_started_2");
-  EXPECT_EQ(ExpandDirectories({directory.GetPath()}), PathList{first});
+  EXPECT_EQ(ExpandPath(directory.GetPath()), PathList{first});
 
   const auto second = CreateFile("part-0-tid-2-a.parquet");
   ExpectRefusal(second, "_started_2 has no _committed_2");
   CreateFile("_committed_2", R"({"added":["part-0-tid-2-a.parquet"],"removed":["part-0-tid-1-a.parquet"]})");
   ExpectRefusal(directory.GetPath(), "_committed_2 removed it");
   ExpectRefusal(CreateFile("part-0-tid-2-b.parquet"), "_committed_2 does not list it");
-  EXPECT_EQ(ExpandDirectories({second}), PathList{second});
+  EXPECT_EQ(ExpandPath(second), PathList{second});
 }
 
 }  // namespace
