@@ -248,6 +248,7 @@ Task<> Replanner::ComputePlan(Sample sample) {
     node += group_size;
   }
   Result<pb::StoredSegment> stored = pb::StoredSegment();
+  const GcHold hold = term_.GetGcHolds().HoldGeneration(state_.head.gc_generation());
   if (group_sizes.size() > 1) {
     stored = co_await CatchError(
         segment_client_.WriteSegment(state_.head.gc_generation(), std::move(sections), term_.GetStopToken()));
@@ -256,6 +257,7 @@ Task<> Replanner::ComputePlan(Sample sample) {
     spdlog::info("planned {} regions on {} nodes for {} items and {} balls", group_sizes.size(),
                  sample.nodes.size(), sample.item_count, sample.ball_count);
     new_plan_.emplace(std::move(plan), std::move(stored.GetValue()));
+    region_map_hold_ = hold;
   } else {
     spdlog::warn("cannot store the plan: {}", stored.GetError().what());
     co_await SleepFor(term_.GetRuntime(), term_.GetConfig().failure_timeout, term_.GetStopToken());
@@ -265,6 +267,8 @@ Task<> Replanner::ComputePlan(Sample sample) {
 }
 
 void Replanner::MoveShards(Transaction& transaction, pb::Placement& placement, bool is_move_complete) {
+  // Transactions are serialized, so the GC generation cannot advance before this one has committed.
+  region_map_hold_.reset();
   if (new_plan_ && new_plan_->second.has_segment() &&
       !(segments::CopyRule(*state_.topology).CanCommit(new_plan_->second) &&
         segments::CopyRule(rpc::Topology(placement)).CanCommit(new_plan_->second))) {

@@ -94,6 +94,7 @@ class Replanner {
   bool is_requested_ = false;
   bool is_computing_ = false;
   std::optional<std::pair<pb::Plan, pb::StoredSegment>> new_plan_;
+  GcHold region_map_hold_;  // Lasts as long as new_plan_.
 
   bool may_plan_use_spare_memory_ = true;  // This is unknown for the plan of an earlier coordinator.
   double sampled_copies_per_grid_side_ = 0;

@@ -166,7 +166,8 @@ bool RoundDriver::IsGcGenerationExpired() const {
 
 // The GC generation advances only while nothing writes segments, so that no slow writer loses them.
 bool RoundDriver::IsGcDue() const {
-  return IsGcGenerationExpired() && !checkpointer_.IsStoring() && !packer_.IsPacking();
+  return IsGcGenerationExpired() && !checkpointer_.IsStoring() && !packer_.IsPacking() &&
+         term_.GetGcHolds().CanAdvanceGeneration(state_.head.gc_generation());
 }
 
 // Only a trim advances the retained round after a pin has ended. It must not wait for a batch of compactions,

@@ -79,6 +79,7 @@ BackgroundWork::Output Checkpointer::CreateOutput(uint32_t shard, uint64_t round
 }
 
 Task<> Checkpointer::StoreCheckpoints(std::vector<uint32_t> shards) {
+  SNAPKNN_CHECK(!is_storing_);
   is_storing_ = true;
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   const ShardsByNode groups = GroupByPrimary(shards);
@@ -224,6 +225,7 @@ Task<> Checkpointer::CompactShards(std::vector<uint32_t> shards, uint64_t last_r
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   const ShardsByNode groups = GroupByPrimary(shards);
   const std::stop_token stop = work_.GetStopToken();
+  SNAPKNN_CHECK(!is_storing_);
   is_storing_ = true;
   const std::optional<Error> error =
       co_await CatchError(RunConcurrently(term_.GetRuntime(), groups.size(), [&](size_t index) -> Task<> {

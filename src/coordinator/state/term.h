@@ -1,6 +1,7 @@
 // The time during which one node is the coordinator. All of the coordinator's work ends with its term.
 #pragma once
 
+#include "coordinator/state/gc_holds.h"
 #include "coordinator/state/metadata_session.h"
 #include "protocol/cluster_config.h"
 #include "protocol/tuning.h"
@@ -49,6 +50,7 @@ class Term {
   Signal& GetChangeSignal() { return changed_; }
 
   TimeSlicer& GetTimeSlicer() { return slicer_; }
+  GcHolds& GetGcHolds() { return gc_holds_; }
 
   // Behaves like MetadataSession::CommitTransaction, and also throws Error(kTryAgain) after RequestStop.
   Task<> CommitTransaction(std::function<void(Transaction&)> build) {
@@ -70,6 +72,7 @@ class Term {
   std::stop_source stop_;
   Signal changed_;
   TimeSlicer slicer_;
+  GcHolds gc_holds_;
 };
 
 }  // namespace snapknn::coordinator
