@@ -1,7 +1,9 @@
 #include "node/node.h"
 
+#include "base/probe.h"
 #include "engine/history/shard_compactor.h"
 #include "engine/history/shard_exporter.h"
+#include "engine/shard/change_encoder.h"
 #include "node/election.h"
 #include "node/lookup/lookup_service.h"
 #include "node/metadata_monitor.h"
@@ -75,6 +77,16 @@ class ClusterNode : public Node {
   }
 
   Task<std::string> GetChanges(uint64_t snapshot, uint32_t shard) override {
+    std::string section = co_await ReadChangeSection(snapshot, shard);
+    const std::optional<uint64_t> table_snapshot = engine::FindTableSnapshot(section);
+    if (!table_snapshot) co_return section;
+    if (*table_snapshot == snapshot) co_return engine::DecodeBitmapSection(section, section);
+    const std::string table_section = co_await ReadChangeSection(*table_snapshot, shard);
+    CountProbe("earlier_id_table_read");
+    co_return engine::DecodeBitmapSection(section, table_section);
+  }
+
+  Task<std::string> ReadChangeSection(uint64_t snapshot, uint32_t shard) {
     pb::ChangesRequest request;
     request.set_snapshot(snapshot);
     request.set_shard(shard);

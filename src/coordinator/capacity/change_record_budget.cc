@@ -23,13 +23,20 @@ Duration ChangeRecordBudget::GetNextSnapshotTime() const {
 
 void ChangeRecordBudget::ObserveRecords(Duration now) {
   const auto& rows = state_.changes.rows;
-  for (; !records_.empty() && !rows.contains(records_.front().snapshot); records_.pop_front())
-    used_bytes_ -= records_.front().byte_count;
   for (auto row = records_.empty() ? rows.begin() : rows.upper_bound(records_.back().snapshot);
        row != rows.end(); ++row) {
     records_.push_back({row->first, EstimateMemoryBytes(row->second)});
     used_bytes_ += records_.back().byte_count;
     newest_record_time_ = now;
+  }
+  // The deleted records are among the oldest, but one with ID tables outlasts its successors.
+  for (auto record = records_.begin(); records_.size() > rows.size();) {
+    if (rows.contains(record->snapshot)) {
+      ++record;
+    } else {
+      used_bytes_ -= record->byte_count;
+      record = records_.erase(record);
+    }
   }
 }
 

@@ -258,11 +258,16 @@ Task<> RoundRunner::PrepareRound(Round& round) {
     const int64_t window_ms = term_.GetConfig().window.count();
     const int64_t start_ms = state_.FindPendingSnapshot()->record().window_start_ms();
     request.mutable_finish()->set_window_end_ms(std::min(start_ms, INT64_MAX - window_ms) + window_ms);
+    const uint64_t snapshot = state_.FindPendingSnapshot()->record().snapshot();
+    request.mutable_finish()->set_snapshot(snapshot);
+    request.mutable_finish()->set_min_table_snapshot(
+        ChangeLog(state_).GetMinTableSnapshot(snapshot, term_.GetConfig().erase_timeout));
   }
   for (const auto& [node, reply] : (co_await RunStep(round, Phase::kFinish, request)).replies) {
     round.deltas.insert(round.deltas.end(), reply.deltas().begin(), reply.deltas().end());
     if (reply.has_changed_users()) round.changed_users.push_back(reply.changed_users());
     round.changed_user_ids.insert(reply.changed_user_ids().begin(), reply.changed_user_ids().end());
+    AddIdTableUse(round.id_table_use, reply.id_table_use());
   }
 
   // A process outside the placement does not prepare, so it must not answer from its lease any more.
@@ -315,7 +320,7 @@ Task<> RoundRunner::CommitRound(Round& round) {
       transaction.PutRow(state_.rounds, head.round().number(), AdoptSegments(transaction, round.deltas));
     if (round.publishes) {
       ChangeLog(state_).AddSnapshot(transaction, state_.FindPendingSnapshot()->record().snapshot(),
-                                    AdoptSegments(transaction, round.changed_users));
+                                    AdoptSegments(transaction, round.changed_users), round.id_table_use);
       schedule_.PublishSnapshot(transaction);
     }
     transaction.RunAfterCommit([&] {

@@ -45,6 +45,7 @@ class RoundRunner {
     std::vector<pb::StepReply::Deltas> deltas;
     std::vector<pb::StepReply::Deltas> changed_users;
     std::map<uint32_t, std::string> changed_user_ids;  // By shard. These are in no segment yet.
+    pb::IdTableUse id_table_use;
   };
 
   Task<StepResult> RunStep(Round& round, Phase phase, pb::StepRequest request,

@@ -6,20 +6,27 @@
 
 namespace snapknn::coordinator {
 
+void AddIdTableUse(pb::IdTableUse& total, const pb::IdTableUse& part);
+
 // A view of state.changes, without state of its own.
 class ChangeLog {
  public:
   explicit ChangeLog(const ClusterState& state) : state_(state) {}
 
+  // Returns the oldest snapshot whose ID tables the changes of `snapshot` may use. A result above `snapshot`
+  // also forbids new tables.
+  uint64_t GetMinTableSnapshot(uint64_t snapshot, Duration erase_timeout) const;
+
   // Adds the changes of the snapshot that `transaction` publishes. The transaction must have adopted the
   // segments, each of which has one section per shard that it lists, with the shard as its key.
-  void AddSnapshot(Transaction& transaction, uint64_t snapshot, pb::RoundRecord segments);
+  void AddSnapshot(Transaction& transaction, uint64_t snapshot, pb::RoundRecord segments,
+                   const pb::IdTableUse& id_table_use);
 
   // If no user of the shard changed, the location has no segment, or one without that section. Throws
   // Error(kTryAgain) for an unpublished snapshot, and Error(kGone) if its changes are not retained.
   pb::SegmentLocation LocateChanges(const pb::ChangesRequest& request) const;
 
-  // Deletes the changes that are older than kRetentionPeriod.
+  // Deletes the changes that are older than kRetentionPeriod, unless newer ones may need their ID tables.
   void TrimChanges(Transaction& transaction);
 
  private:

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/rows/partition_page.h"
+#include "engine/shard/change_encoder.h"
 #include "engine/shard/exclusion_shard.h"
 #include "engine/shard/item_shard.h"
 #include "engine/shard/region_hints.h"
@@ -43,6 +44,7 @@ struct Shard {
   RegionHints item_regions;
   RegionHints ball_regions;
   PageCursor page_cursor;
+  ChangeEncoder change_encoder;
   bool has_checkpoint_reader = false;
 };
 

@@ -17,6 +17,21 @@ void RunUnlessLost(const auto& state, absl::FunctionRef<void()> action) {
   }
 }
 
+std::string EncodeChangedUsers(const UserShard& users, const pb::StepRequest::Finish& request,
+                               ChangeEncoder& encoder) {
+  const size_t user_count = users.CountUsers(UserState::kReady) + users.CountUsers(UserState::kPending);
+  const auto list_user_ids = [&] {
+    std::vector<uint64_t> ids;
+    ids.reserve(user_count);
+    for (const User& user : users.GetUsers()) {
+      if (user.state != UserState::kAbsent) ids.push_back(user.id);
+    }
+    return ids;
+  };
+  return encoder.EncodeSection(users.FindChangedUsers(), request.snapshot(), request.min_table_snapshot(),
+                               user_count, list_user_ids);
+}
+
 // Encodes a primary's changes, and sends them to its backup and to the owners of its balls.
 ShardDeltas FinishShard(StepContext& context, Shard& shard, ShardChanges& shard_changes, BallSample& sample,
                         size_t delta_bytes) {
@@ -138,7 +153,10 @@ std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
   std::exchange(searches_, {}).StoreLists(context, member_.GetHotItems());
   publishes_ = request.has_window_end_ms();
   std::vector<ShardDeltas> deltas(context.primaries.size());
-  std::vector<std::vector<uint64_t>> changed_user_ids(context.primaries.size());
+  std::vector<std::string> change_sections(context.primaries.size());
+  if (publishes_) {
+    for (const Shard* shard : context.primaries) change_encoders_[shard->index] = shard->change_encoder;
+  }
   context.runner.RunTasks(context.primaries.size(), [&](size_t index) {
     Shard& shard = *context.primaries[index];
     ShardChanges& changes = changes_.at(shard.index);
@@ -146,7 +164,8 @@ std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
     if (publishes_ && (!changes.items.inserted.IsEmpty() || shard.items->HasUnpublishedItems()))
       changes.items.window_end_ms = request.window_end_ms();
     deltas[index] = FinishShard(context, shard, changes, member_.GetBallSample(), tuning_.delta_bytes);
-    if (publishes_) changed_user_ids[index] = shard.users->FindChangedUsers();
+    if (publishes_)
+      change_sections[index] = EncodeChangedUsers(*shard.users, request, change_encoders_.at(shard.index));
   });
 
   std::vector<PendingSegment> segments;
@@ -154,7 +173,12 @@ std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
   for (size_t index = 0; index < context.primaries.size(); ++index) {
     const uint32_t shard = context.primaries[index]->index;
     PackDeltas(segments, shard, std::move(deltas[index]), tuning_.delta_bytes);
-    change_segment.AddSection(shard, shard, std::string(ViewBytes(changed_user_ids[index])));
+    if (const std::optional<uint64_t> table_snapshot = FindTableSnapshot(change_sections[index])) {
+      pb::IdTableUse& use = *context.reply.mutable_id_table_use();
+      use.set_max_table_age(std::max(use.max_table_age(), request.snapshot() - *table_snapshot));
+      if (*table_snapshot == request.snapshot()) use.set_has_new_tables(true);
+    }
+    change_segment.AddSection(shard, shard, std::move(change_sections[index]));
   }
   // The coordinator stores the few changes of all nodes together, which must not exceed one segment's size.
   constexpr size_t kMaxReportedBytes = 32 << 10;
@@ -188,7 +212,9 @@ void NodeRound::CommitRound(ParallelRunner& runner) {
       shard.ball_regions.ReplaceRows(changes.plan_id, changes.new_ball_slots, changes.ball_region_masks);
       shard.exclusions->CommitRound();
     }
-    if (publishes_) shard.MarkPublished();
+    if (!publishes_) return;
+    shard.change_encoder = shard.IsPrimary() ? change_encoders_.at(shard.index) : ChangeEncoder();
+    shard.MarkPublished();
   });
   RunUnlessLost(member_, [&] { member_.CommitRound(std::move(partition_changes_), publishes_, runner); });
 }

@@ -52,6 +52,7 @@ class NodeRound {
   ItemRows new_hot_items_;
   SearchBatch searches_;
   PartitionChanges partition_changes_;
+  std::map<uint32_t, ChangeEncoder> change_encoders_;  // By primary shard, if the round publishes.
   bool publishes_ = false;
 };
 
