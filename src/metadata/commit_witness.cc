@@ -45,7 +45,7 @@ void WitnessTally::AddReport(const WitnessReport& report) {
     witness_ids_.insert(report.witness_id());
     KeepNewerRecord(newest_record_, report.newest_record());
   } else if (promise.term() >= query_.term()) {
-    rival_term_ = std::max(rival_term_, promise.term());
+    conflicting_term_ = std::max(conflicting_term_, promise.term());
   }
 }
 
@@ -54,7 +54,7 @@ WitnessSummary WitnessTally::CreateSummary() const {
   *summary.mutable_query() = query_;
   summary.mutable_witness_ids()->Assign(witness_ids_.begin(), witness_ids_.end());
   *summary.mutable_newest_record() = newest_record_;
-  summary.set_rival_term(rival_term_);
+  summary.set_conflicting_term(conflicting_term_);
   return summary;
 }
 
@@ -62,7 +62,7 @@ void WitnessTally::AddSummary(const WitnessSummary& summary) {
   if (!IsSameQuery(summary.query(), query_)) return;
   witness_ids_.insert(summary.witness_ids().begin(), summary.witness_ids().end());
   KeepNewerRecord(newest_record_, summary.newest_record());
-  rival_term_ = std::max(rival_term_, summary.rival_term());
+  conflicting_term_ = std::max(conflicting_term_, summary.conflicting_term());
 }
 
 std::optional<CommitReceipt> WitnessTally::FindLastCommit() const {

@@ -50,7 +50,7 @@ class WitnessTally {
   void AddSummary(const WitnessSummary& summary);
 
   // Returns the highest term that a witness has promised to another query, or 0. The query must exceed it.
-  uint64_t GetConflictingTerm() const { return rival_term_; }
+  uint64_t GetConflictingTerm() const { return conflicting_term_; }
 
   // Once enough witnesses have answered, returns a commit after which none was or will be acknowledged in a
   // term below the query's.
@@ -60,7 +60,7 @@ class WitnessTally {
   WitnessQuery query_;
   std::set<uint64_t> witness_ids_;
   CommitRecord newest_record_;
-  uint64_t rival_term_ = 0;
+  uint64_t conflicting_term_ = 0;
 };
 
 }  // namespace snapknn::metadata

@@ -78,9 +78,9 @@ TEST_F(CommitWitnessTest, TwoSessionsCannotRecoverAtOneTerm) {
   RecordCommit(1, 10, {{0, 1, 2}});
   RecordCommit(2, 10, {{0, 1, 2}});
   EXPECT_EQ(FindLastRevision({0, 1}), 10);
-  const WitnessTally rival = AskWitnesses({1, 2}, /*session_id=*/2);
-  EXPECT_FALSE(rival.FindLastCommit());
-  EXPECT_EQ(rival.GetConflictingTerm(), 2);
+  const WitnessTally other_tally = AskWitnesses({1, 2}, /*session_id=*/2);
+  EXPECT_FALSE(other_tally.FindLastCommit());
+  EXPECT_EQ(other_tally.GetConflictingTerm(), 2);
 }
 
 TEST_F(CommitWitnessTest, SummaryCountsOnlyForItsOwnQuery) {

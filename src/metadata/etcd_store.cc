@@ -166,9 +166,8 @@ void EtcdStore::CheckOwner(uint64_t term, bool has_head) const {
   if (!has_key_prefix_ && term > 0 && term < kTermsPerGeneration) {
     if (has_head) {
       throw Error(ErrorCode::kInvalid,
-                  "--metadata names metadata members of release 0.1.0: stop all members, and start them with "
-                  "this release. Only if it is an etcd that you run yourself, pass --metadata-prefix {} to "
-                  "keep its data",
+                  "--metadata names an etcd that `snapknn metadata` does not supervise, and that holds a "
+                  "cluster: pass --metadata-prefix {} to keep its data",
                   kDefaultKeyPrefix);
     }
     throw Error(

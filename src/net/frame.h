@@ -18,7 +18,7 @@ namespace snapknn::net {
 
 // Nodes communicate only if their versions are equal. Raise it for an incompatible change to the frames or to
 // the messages that they carry.
-constexpr uint16_t kPeerProtocolVersion = 6;
+constexpr uint16_t kPeerProtocolVersion = 7;
 
 enum class FrameType : uint8_t { kHello = 0, kRequest = 1, kReply = 2, kError = 3 };
 

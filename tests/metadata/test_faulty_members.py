@@ -58,6 +58,20 @@ def test_member_that_cannot_poll_does_not_block_a_recovery(start_member_cluster,
             assert insert_item(host, 2) == 2
 
 
+def test_member_refuses_a_member_of_an_earlier_protocol(start_member_cluster):
+    members = start_member_cluster()
+    wait_for_phase(members)
+    state = get_state(members[2].host)
+    kill_members(members)
+    with serve_state(members[2].host, state | {"version": 2}):
+        members[0].start()
+        wait_until(
+            lambda: "not a supervisor of protocol version 3" in members[0].log_file.read_text(),
+            "the member names the protocol version",
+        )
+        assert get_state(members[0].host)["phase"] == "WAITING"
+
+
 def test_failing_learner_yields_its_slot(start_member_cluster, tmp_path):
     members = start_member_cluster(5)
     wait_for_phase(members)

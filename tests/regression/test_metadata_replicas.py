@@ -136,14 +136,13 @@ def test_member_of_an_existing_etcd_with_an_outdated_head_commits_nothing(start_
         )
 
 
-def test_node_advises_the_upgrade_of_members_of_release_0_1_0(start_member_cluster, tmp_path):
-    """Those members have the default prefix, and the low Raft terms of an etcd without a supervisor."""
+def test_node_advises_the_prefix_of_its_data_in_an_unsupervised_etcd(start_member_cluster, tmp_path):
     (etcd,) = start_member_cluster(1, is_supervised=False)
     (host,) = create_hosts(1)
     with run_node(tmp_path, host, etcd.host, "--metadata-prefix=snapknn"):
         insert_item(host, 0)
     message = run_snapknn(*build_node_arguments(tmp_path, host, etcd.host), check=False).stderr
-    assert "members of release 0.1.0: stop all members" in message
+    assert "pass --metadata-prefix snapknn to keep its data" in message
     assert "of its own" not in message
 
 

@@ -13,7 +13,7 @@
 
 namespace snapknn::coordinator {
 
-constexpr uint32_t kMetadataFormatVersion = 5;
+constexpr uint32_t kMetadataFormatVersion = 6;
 // Tokens and changes are kept for the promised 10 minutes, plus a margin for clock rates.
 constexpr Duration kRetentionPeriod = 11min;
 

@@ -50,12 +50,12 @@ TEST_F(MemberDirectoryTest, LearnerThatEndsInAnEarlierGenerationIsNoCopyOfTheClu
   CreateReplica(2, 200, 6, true);
   *view.states.emplace_back().mutable_disk() = directory_.InspectReplicas();
   for (MemberState& state : view.states) state.set_cluster_id(7);
-  EXPECT_EQ(FindRecoveryObstacle(view), std::nullopt);
-  EXPECT_EQ(view.states.back().disk().generation_id(), 200);  // Members of release 0.3.0 compare this field.
+  EXPECT_EQ(FindRecoveryWaitReason(view), std::nullopt);
+  EXPECT_EQ(view.states.back().disk().generation_id(), 200);
 
   CreateReplica(3, 200, 7, false);
   *view.states.back().mutable_disk() = directory_.InspectReplicas();
-  EXPECT_NE(FindRecoveryObstacle(view), std::nullopt);
+  EXPECT_NE(FindRecoveryWaitReason(view), std::nullopt);
 }
 
 }  // namespace

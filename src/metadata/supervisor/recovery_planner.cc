@@ -18,9 +18,9 @@ void RecoveryPlanner::RemoveUnresponsiveMembers(ClusterView& waiting, Duration n
 
 uint64_t RecoveryPlanner::ProposeTerm(const ClusterView& waiting) {
   const uint64_t stored_term = GetHighestTerm(waiting);
-  const uint64_t rival_term = tally_ ? tally_->GetConflictingTerm() : 0;
-  if (term_ < stored_term || term_ <= rival_term) {
-    term_ = ChooseRecoveryTerm(std::max(stored_term, rival_term), self_);
+  const uint64_t conflicting_term = tally_ ? tally_->GetConflictingTerm() : 0;
+  if (term_ < stored_term || term_ <= conflicting_term) {
+    term_ = ChooseRecoveryTerm(std::max(stored_term, conflicting_term), self_);
     tally_.reset();
   }
   return term_;
@@ -40,25 +40,22 @@ Task<std::optional<RecoveryPlan>> RecoveryPlanner::TryCreatePlan(ClusterView wai
   std::optional<RecoveryPlan> plan =
       CreateRecoveryPlan(std::exchange(previous_view_, waiting), waiting, term_, generation_id);
   if (!plan || waiting.IsComplete()) co_return plan;
-  if (const std::optional<std::string> obstacle =
-          co_await FindProofObstacle(*plan, waiting, download_timeout)) {
+  if (const std::optional<std::string> wait_reason =
+          co_await FindProofWaitReason(*plan, waiting, download_timeout)) {
     throw Error(ErrorCode::kTryAgain, "only {} of {} members are waiting, and {}", waiting.states.size(),
-                waiting.member_count, *obstacle);
+                waiting.member_count, *wait_reason);
   }
   co_return plan;
 }
 
-Task<std::optional<std::string>> RecoveryPlanner::FindProofObstacle(const RecoveryPlan& plan,
-                                                                    const ClusterView& waiting,
-                                                                    Duration download_timeout) {
+Task<std::optional<std::string>> RecoveryPlanner::FindProofWaitReason(const RecoveryPlan& plan,
+                                                                      const ClusterView& waiting,
+                                                                      Duration download_timeout) {
   if (plan.source_replica_id() == 0) co_return "none of them has a log";
   uint64_t cluster_id = 0;
   for (const MemberState& state : waiting.states)
     cluster_id = std::max(cluster_id, state.disk().head_cluster_id());
-  const MemberState& source =
-      *std::ranges::find(waiting.states, plan.source_address(), &MemberState::address);
-  // A member of an older release reports neither field.
-  if (cluster_id == 0 && source.disk().has_replica_file()) co_return "none of them has a commit of the nodes";
+  if (cluster_id == 0) co_return "none of them has a commit of the nodes";
   // The query makes witnesses refuse the commits of earlier generations, so it waits for a plan, which shows
   // that those have ended.
   WitnessQuery query;

@@ -18,7 +18,7 @@ class RecoveryPlanner {
   // cannot poll. They then count as absent.
   void RemoveUnresponsiveMembers(ClusterView& waiting, Duration now, Duration timeout);
 
-  // Returns the term that all waiting members must store. It changes only to exceed a rival's term.
+  // Returns the term that all waiting members must store. It changes only to exceed a conflicting term.
   uint64_t ProposeTerm(const ClusterView& waiting);
 
   // Returns nothing until the members have stored the proposed term. Throws an Error that gives the reason if
@@ -36,8 +36,8 @@ class RecoveryPlanner {
   // Makes `tally_` that of `query`. The reports for any other query are discarded.
   void SelectQuery(const WitnessQuery& query);
   // Returns why the source of `plan` may lack an acknowledged commit, or nothing if it has them all.
-  Task<std::optional<std::string>> FindProofObstacle(const RecoveryPlan& plan, const ClusterView& waiting,
-                                                     Duration download_timeout);
+  Task<std::optional<std::string>> FindProofWaitReason(const RecoveryPlan& plan, const ClusterView& waiting,
+                                                       Duration download_timeout);
   Task<bool> HoldsCommit(const MemberState& state, const CommitReceipt& commit, Duration download_timeout);
 
   const MemberState& self_;

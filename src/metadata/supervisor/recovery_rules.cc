@@ -107,21 +107,21 @@ std::optional<std::string> FindForeignHistory(const ClusterView& waiting) {
 // Members whose keys differ need the replicas of all others to find a majority.
 std::optional<std::string> FindUnresolvedMismatch(const ClusterView& waiting) {
   for (const MemberState& state : waiting.states) {
-    const MemberState* opponent = nullptr;
+    const MemberState* differing_member = nullptr;
     bool has_third_replica = false;
     for (const MemberState& other : waiting.states) {
       if (&other == &state || other.disk().replica_id() == 0) continue;
-      if (std::ranges::count(state.disputed_addresses(), other.address()) > 0) {
-        opponent = &other;
+      if (std::ranges::count(state.differing_addresses(), other.address()) > 0) {
+        differing_member = &other;
       } else if (!HasCopiedDatabase(other.disk())) {
         has_third_replica = true;
       }
     }
-    if (opponent == nullptr || (waiting.IsComplete() && has_third_replica)) continue;
+    if (differing_member == nullptr || (waiting.IsComplete() && has_third_replica)) continue;
     return fmt::format(
         "the replicas of {} and {} differ, and no majority confirms either; all are kept: start any absent "
         "member, or start the wrong one with an empty data directory",
-        state.address(), opponent->address());
+        state.address(), differing_member->address());
   }
   return std::nullopt;
 }
@@ -212,13 +212,13 @@ bool IsOutsideGeneration(const DiskSummary& disk, uint64_t term, uint64_t genera
           disk.generation_id() != generation_id);
 }
 
-std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting) {
+std::optional<std::string> FindRecoveryWaitReason(const ClusterView& waiting) {
   if (!waiting.IsMajority(waiting.states.size())) {
     return fmt::format("only {} of {} members are reachable and have stopped etcd", waiting.states.size(),
                        waiting.member_count);
   }
-  if (std::optional<std::string> obstacle = FindForeignHistory(waiting)) return obstacle;
-  if (std::optional<std::string> obstacle = FindUnresolvedMismatch(waiting)) return obstacle;
+  if (std::optional<std::string> wait_reason = FindForeignHistory(waiting)) return wait_reason;
+  if (std::optional<std::string> wait_reason = FindUnresolvedMismatch(waiting)) return wait_reason;
   const LogPosition& source_position = ChooseSource(waiting).disk().position();
   size_t corrupt_count = 0;
   size_t empty_count = 0;
@@ -253,7 +253,7 @@ uint64_t ChooseRecoveryTerm(uint64_t term, const MemberState& self) {
 
 std::optional<RecoveryPlan> CreateRecoveryPlan(const ClusterView& first, const ClusterView& second,
                                                uint64_t term, uint64_t generation_id) {
-  if (FindRecoveryObstacle(second) ||
+  if (FindRecoveryWaitReason(second) ||
       !std::ranges::equal(first.states, second.states, {}, &MemberState::session_id,
                           &MemberState::session_id)) {
     return std::nullopt;
@@ -334,7 +334,7 @@ void AddRecoveryEvidence(VerificationResult& result, const ClusterView& view, co
     if (state.phase() != MemberState::STOPPED &&
         std::ranges::count(self.plan().members(), state.session_id(), &RecoveryPlan::Member::id) > 0) {
       result.pending_peer_count += awaits_pending_peers && state.disk().replica_id() != 0;
-    } else if (std::ranges::any_of(state.disputed_addresses(), is_equal)) {
+    } else if (std::ranges::any_of(state.differing_addresses(), is_equal)) {
       result.differing_peers.push_back(state);  // It has found the difference first, and stopped its etcd.
     }
   }
@@ -347,7 +347,7 @@ ReplicaVerdict ClassifyReplica(const VerificationResult& result, size_t member_c
     return ReplicaVerdict::kVerified;
   if (view.IsMajority(std::ranges::count(result.differing_peers, MemberState::SERVING, &MemberState::phase)))
     return ReplicaVerdict::kDiverged;
-  return result.differing_peers.empty() ? ReplicaVerdict::kUnconfirmed : ReplicaVerdict::kDisputed;
+  return result.differing_peers.empty() ? ReplicaVerdict::kUnconfirmed : ReplicaVerdict::kUnresolved;
 }
 
 }  // namespace snapknn::metadata

@@ -60,7 +60,7 @@ bool MayLackEntries(const FullRecoveries& recoveries, const DiskSummary& disk);
 bool IsOutsideGeneration(const DiskSummary& disk, uint64_t term, uint64_t generation_id);
 
 // Returns what keeps the members of `waiting` from starting a generation, if anything.
-std::optional<std::string> FindRecoveryObstacle(const ClusterView& waiting);
+std::optional<std::string> FindRecoveryWaitReason(const ClusterView& waiting);
 
 // Returns the highest term that any of the members has stored, in a replica or for a recovery.
 uint64_t GetHighestTerm(const ClusterView& waiting);
@@ -117,7 +117,7 @@ enum class ReplicaVerdict : uint8_t {
   kUnconfirmed,  // Too few peers have answered.
   kCorrupt,      // The replica fails its checksums.
   kDiverged,     // A majority of the members serve other keys.
-  kDisputed,     // Peers have other keys, and neither side has a majority.
+  kUnresolved,   // Peers have other keys, and neither side has a majority.
 };
 // A learner is only a copy of the leader, so it does not count itself. The copies of one database never
 // outvote another database before they have served.

@@ -48,15 +48,15 @@ TEST(RecoveryRulesTest, EmptyMemberChoosesNeitherOfTwoClusters) {
   view.states[0].clear_cluster_id();
   view.states[1].set_cluster_id(8);
   EXPECT_FALSE(RemoveForeignMembers(view, MemberState(view.states[0])));
-  EXPECT_THAT(FindRecoveryObstacle(view), Optional(HasSubstr("different clusters")));
+  EXPECT_THAT(FindRecoveryWaitReason(view), Optional(HasSubstr("different clusters")));
 }
 
 TEST(RecoveryRulesTest, CorruptAndEmptyDisksTogetherMustBeAMinority) {
   ClusterView view = CreateView(3);
   view.states[0].mutable_disk()->add_corrupt_replica_ids(1);
-  EXPECT_FALSE(FindRecoveryObstacle(view));
+  EXPECT_FALSE(FindRecoveryWaitReason(view));
   view.states[1].clear_disk();
-  EXPECT_THAT(FindRecoveryObstacle(view), Optional(HasSubstr("corrupt")));
+  EXPECT_THAT(FindRecoveryWaitReason(view), Optional(HasSubstr("corrupt")));
 }
 
 TEST(RecoveryRulesTest, MembersStopOnlyIfTheReachableVotersCannotElect) {
@@ -138,19 +138,19 @@ TEST(RecoveryRulesTest, OneIntactDatabaseSufficesOnlyIfItsLogIsTheMostAdvanced) 
   EXPECT_EQ(CreateRecoveryPlan(view, view, 0, 99).value_or(RecoveryPlan()).source_address(), "c:1");
   view.states[0].mutable_disk()->mutable_corrupt_position()->set_index(51);
   view.states[1].mutable_disk()->mutable_corrupt_position()->set_index(51);
-  EXPECT_THAT(FindRecoveryObstacle(view), Optional(HasSubstr("all replicas are kept")));
+  EXPECT_THAT(FindRecoveryWaitReason(view), Optional(HasSubstr("all replicas are kept")));
 }
 
-TEST(RecoveryRulesTest, DisputeNeedsAThirdReplica) {
+TEST(RecoveryRulesTest, MismatchNeedsAThirdReplica) {
   ClusterView view = CreateView(3);
-  view.states[0].add_disputed_addresses("b:1");
-  EXPECT_FALSE(FindRecoveryObstacle(view));
+  view.states[0].add_differing_addresses("b:1");
+  EXPECT_FALSE(FindRecoveryWaitReason(view));
   view.states[2].clear_disk();
-  EXPECT_THAT(FindRecoveryObstacle(view), Optional(HasSubstr("a:1 and b:1 differ")));
+  EXPECT_THAT(FindRecoveryWaitReason(view), Optional(HasSubstr("a:1 and b:1 differ")));
   view.states.pop_back();
-  EXPECT_THAT(FindRecoveryObstacle(view), Optional(HasSubstr("a:1 and b:1 differ")));
+  EXPECT_THAT(FindRecoveryWaitReason(view), Optional(HasSubstr("a:1 and b:1 differ")));
   view.states[1].clear_disk();
-  EXPECT_FALSE(FindRecoveryObstacle(view));
+  EXPECT_FALSE(FindRecoveryWaitReason(view));
 }
 
 TEST(RecoveryRulesTest, OnlyAMajorityVerifiesOrRefutesAReplica) {
@@ -164,8 +164,8 @@ TEST(RecoveryRulesTest, OnlyAMajorityVerifiesOrRefutesAReplica) {
             ReplicaVerdict::kCorrupt);
   const VerificationResult split{.equal_peers = {serving}, .differing_peers = {serving}};
   EXPECT_EQ(ClassifyReplica(split, 3, false), ReplicaVerdict::kVerified);
-  EXPECT_EQ(ClassifyReplica(split, 3, true), ReplicaVerdict::kDisputed);
-  EXPECT_EQ(ClassifyReplica({.differing_peers = {serving, starting}}, 3, false), ReplicaVerdict::kDisputed);
+  EXPECT_EQ(ClassifyReplica(split, 3, true), ReplicaVerdict::kUnresolved);
+  EXPECT_EQ(ClassifyReplica({.differing_peers = {serving, starting}}, 3, false), ReplicaVerdict::kUnresolved);
   EXPECT_EQ(ClassifyReplica({.differing_peers = {serving, serving}}, 3, false), ReplicaVerdict::kDiverged);
 }
 
@@ -181,20 +181,20 @@ TEST(RecoveryRulesTest, CopiesOfADatabaseDoNotOutvoteAnotherOne) {
   }
   view.states[1].set_has_copied_database(true);
   MemberState& other = view.states[2];
-  const auto judge_source = [&](std::vector<MemberState> differing_peers, bool awaits_pending_peers) {
+  const auto classify_source = [&](std::vector<MemberState> differing_peers, bool awaits_pending_peers) {
     VerificationResult result{.equal_peers = {view.states[1]}, .differing_peers = std::move(differing_peers)};
     AddRecoveryEvidence(result, view, source, awaits_pending_peers);
     return ClassifyReplica(result, 3, false);
   };
-  EXPECT_EQ(judge_source({other}, false), ReplicaVerdict::kDisputed);
-  EXPECT_EQ(judge_source({}, true), ReplicaVerdict::kUnconfirmed);
-  EXPECT_EQ(judge_source({}, false), ReplicaVerdict::kVerified);
+  EXPECT_EQ(classify_source({other}, false), ReplicaVerdict::kUnresolved);
+  EXPECT_EQ(classify_source({}, true), ReplicaVerdict::kUnconfirmed);
+  EXPECT_EQ(classify_source({}, false), ReplicaVerdict::kVerified);
   other.set_phase(MemberState::STOPPED);
-  EXPECT_EQ(judge_source({}, true), ReplicaVerdict::kVerified);
-  other.add_disputed_addresses(view.states[1].address());
-  EXPECT_EQ(judge_source({}, false), ReplicaVerdict::kDisputed);
+  EXPECT_EQ(classify_source({}, true), ReplicaVerdict::kVerified);
+  other.add_differing_addresses(view.states[1].address());
+  EXPECT_EQ(classify_source({}, false), ReplicaVerdict::kUnresolved);
   view.states[1].clear_has_copied_database();
-  EXPECT_EQ(judge_source({other}, true), ReplicaVerdict::kVerified);
+  EXPECT_EQ(classify_source({other}, true), ReplicaVerdict::kVerified);
 }
 
 }  // namespace

@@ -20,8 +20,8 @@ struct VerificationOptions {
 Task<VerificationResult> VerifyReplica(Runtime& runtime, EtcdClient& own_etcd, std::vector<MemberState> peers,
                                        boost::asio::ssl::context* tls, VerificationOptions options);
 
-// Returns whether a call to etcd's JSON gateway is one that VerifyReplica makes to a peer, in this release or
-// in 0.4.0. Nodes make no such call.
+// Returns whether a call to etcd's JSON gateway is one that VerifyReplica makes to a peer.
+// Nodes make no such call.
 bool IsComparisonRead(std::string_view path, std::string_view body);
 
 }  // namespace snapknn::metadata

@@ -5,7 +5,7 @@
 namespace snapknn::metadata::replica_verifier_test {
 namespace {
 
-TEST(ReplicaVerifierTest, RecognizesOnlyTheComparisonReadsOfRelease040) {
+TEST(ReplicaVerifierTest, RecognizesOnlyTheComparisonReads) {
   for (const char* body :
        {R"({"key":"AA==","serializable":false})",
         R"({"key":"YQ==","range_end":"Yg==","limit":"0","revision":"7","serializable":true})"}) {

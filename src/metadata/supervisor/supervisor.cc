@@ -24,7 +24,7 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr uint32_t kProtocolVersion = 2;
+constexpr uint32_t kProtocolVersion = 3;
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 250ms;
 constexpr Duration kSessionRetryDelay = 50ms;
@@ -174,14 +174,14 @@ class Supervisor {
       state_.set_is_isolated(!view.IsMajority(view.states.size()));
       RequireOwnCluster(view);
       const std::optional<std::string> foreign_member = RemoveForeignMembers(view, state_);
-      std::optional<std::string> obstacle;
+      std::optional<std::string> wait_reason;
       if (const RecoveryPlan* plan = FindOwnPlan(view, state_)) {
         co_await FollowPlan(*plan, /*is_planner=*/false);
       } else if (const ClusterView serving = SelectMembers(view, MemberState::SERVING);
                  !serving.states.empty()) {
-        obstacle = co_await TryRejoin(serving, view);
+        wait_reason = co_await TryRejoin(serving, view);
       } else {
-        obstacle = co_await TryRecovery(SelectMembers(view, MemberState::WAITING));
+        wait_reason = co_await TryRecovery(SelectMembers(view, MemberState::WAITING));
       }
       query_expiry_time_ = {};
       if (const WitnessTally* tally = planner_->FindTally()) {
@@ -192,8 +192,9 @@ class Supervisor {
       } else {
         state_.clear_witness_summary();
       }
-      if (obstacle) ReportObstacle(foreign_member ? *obstacle + "; " + *foreign_member : *obstacle);
-      co_await SleepFor(runtime_, obstacle ? GetPollInterval(start_time) : kMinPollInterval);
+      if (wait_reason)
+        ReportWaitReason(foreign_member ? *wait_reason + "; " + *foreign_member : *wait_reason);
+      co_await SleepFor(runtime_, wait_reason ? GetPollInterval(start_time) : kMinPollInterval);
     }
   }
 
@@ -213,19 +214,19 @@ class Supervisor {
                     config_.data_directory.string(), state_.cluster_id(), majority_id));
   }
 
-  void ReportObstacle(const std::string& obstacle) {
-    if (obstacle == state_.obstacle()) return;
-    state_.set_obstacle(obstacle);
-    spdlog::info("cannot rejoin a quorum or recover yet: {}", obstacle);
+  void ReportWaitReason(const std::string& wait_reason) {
+    if (wait_reason == state_.obstacle()) return;
+    state_.set_obstacle(wait_reason);
+    spdlog::info("cannot rejoin a quorum or recover yet: {}", wait_reason);
   }
 
-  // Creates a learner's replica, or returns the obstacle.
+  // Creates a learner's replica, or returns the reason to wait.
   Task<std::optional<std::string>> TryRejoin(const ClusterView& serving, const ClusterView& view) {
     state_.set_is_delaying_rejoin(runtime_.GetMonotonicTime() < next_rejoin_time_);
     if (state_.is_delaying_rejoin())
       co_return fmt::format("{} learners in a row have failed, so the next attempt is delayed",
                             learner_count_);
-    // A member of an older release reports no recoveries.
+    // A replica whose file is missing or damaged has no recoveries.
     const FullRecoveries& recoveries =
         std::ranges::max_element(serving.states, {}, &MemberState::full_recoveries_size)->full_recoveries();
     EtcdClient cluster(runtime_.GetExecutor(), ListClientEndpoints(serving), tls_);
@@ -257,13 +258,13 @@ class Supervisor {
     co_return std::nullopt;
   }
 
-  // Takes the next step of a recovery, or returns the obstacle.
+  // Takes the next step of a recovery, or returns the reason to wait.
   Task<std::optional<std::string>> TryRecovery(ClusterView waiting) {
-    if (std::optional<std::string> obstacle = FindRecoveryObstacle(waiting)) co_return obstacle;
+    if (std::optional<std::string> wait_reason = FindRecoveryWaitReason(waiting)) co_return wait_reason;
     planner_->RemoveUnresponsiveMembers(waiting, runtime_.GetMonotonicTime(),
                                         kElectionWaitFactor * config_.election_timeout);
-    if (std::optional<std::string> obstacle = FindRecoveryObstacle(waiting))
-      co_return *obstacle + ", without those that cannot poll the others";
+    if (std::optional<std::string> wait_reason = FindRecoveryWaitReason(waiting))
+      co_return *wait_reason + ", without those that cannot poll the others";
     if (const MemberState& first = waiting.states.front(); first.address() != state_.address()) {
       RaiseRecoveryTerm(first.recovery_term());
       planner_->RelayQuery(first);
@@ -375,7 +376,7 @@ class Supervisor {
     const Duration start_time = runtime_.GetMonotonicTime();
     peer_wait_end_time_ = start_time + GetStallTimeout();
     state_.clear_has_etcd_failed();
-    state_.clear_disputed_addresses();
+    state_.clear_differing_addresses();
     stall_start_time_ = start_time;
     StallCause previous_cause = StallCause::kUnknown;
     while (!etcd_->HasExited()) {
@@ -446,8 +447,7 @@ class Supervisor {
     co_return is_verified || has_served_;
   }
 
-  // A member of an earlier release may take part in two plans with one ID, whose second addition etcd
-  // ignores. Throws Error in that case.
+  // etcd ignores the addition of an ID that it already knows. Throws Error if the recovery has lost a voter.
   Task<bool> HasAllVoters() {
     auto ids = co_await CatchError(ListVoterIds(own_etcd_, GetCallOptions()));
     if (ids.IsOk() && ids.GetValue().size() < config_.members.size()) {
@@ -516,22 +516,22 @@ class Supervisor {
     if (verdict == ReplicaVerdict::kVerified || verdict == ReplicaVerdict::kUnconfirmed) {
       mismatch_start_time_.reset();
       if (verdict == ReplicaVerdict::kUnconfirmed && !has_served_ && !result.peer_error.empty())
-        ReportObstacle("cannot compare the replica with that of " + result.peer_error);
+        ReportWaitReason("cannot compare the replica with that of " + result.peer_error);
       return verdict == ReplicaVerdict::kVerified;
     }
-    // etcd's reads can be stale after a pause, so a mismatch must repeat. A dispute also waits for further
-    // peers.
+    // etcd's reads can be stale after a pause, so a mismatch must repeat. An unresolved one also waits for
+    // further peers.
     const Duration now = runtime_.GetMonotonicTime();
     if (!mismatch_start_time_) {
       mismatch_start_time_ = now;
       return false;
     }
-    const bool is_disputed = verdict == ReplicaVerdict::kDisputed;
-    if (is_disputed && now - *mismatch_start_time_ < GetCallTimeout() * GetBackoffFactor()) return false;
+    const bool is_unresolved = verdict == ReplicaVerdict::kUnresolved;
+    if (is_unresolved && now - *mismatch_start_time_ < GetCallTimeout() * GetBackoffFactor()) return false;
     etcd_.reset();
     state_.set_has_refused_copy(learner_.has_value());
-    if (!learner_ && is_disputed) {
-      for (const MemberState& peer : result.differing_peers) state_.add_disputed_addresses(peer.address());
+    if (!learner_ && is_unresolved) {
+      for (const MemberState& peer : result.differing_peers) state_.add_differing_addresses(peer.address());
     } else if (!learner_) {
       directory_.MarkReplicasDiverged();
     }
