@@ -25,6 +25,7 @@ import logging
 import re
 import socket
 import sqlite3
+import string
 import struct
 import time
 import urllib.parse
@@ -48,14 +49,14 @@ PAGE_SIZE = 10
 MAX_SOURCE_OFFSET = 2**53 - 1
 CHECKPOINT_HASH_COUNT = 2**15  # A checkpoint has a message's offset in its other 38 bits.
 EXPIRE_TIMES_MS = range(10**12, 253_402_300_800_000)  # From September 2001 to the year 9999.
-# The expire time names of docs/import.md, in snake case.
+# The expire time names of docs/import.md, in lower case and without separators.
 EXPIRE_NAME_PATTERN = re.compile(
-    r"(.*(expiry|expiration|expire[sd]?_?(at|on|in|after|date|time|timestamp|ts))"
-    r"|expires?|exp|ttl|time_?to_?live|deadline|not_?after|valid_?(to|till|through)"
-    r"|(valid|available|visible|live)_?until)"
-    r"(_?(at|in|date|time|timestamp|ts|utc|unix|epoch|[mun]?s|secs?|millis|micros|nanos|(milli)?seconds"
-    r"|minutes|hours|days)){0,3}"
+    "exp(date|time|ts|ms){0,2}|(.*(ttl|expiry|expiration|expire[sd]?(at|on|in|after|date|time|timestamp|ts))"
+    "|expires?|timetolive|deadline|notafter|valid(to|till|through)|(valid|available|visible|live)until)"
+    "(at|in|date|time|timestamp|ts|utc|unix|epoch|[mun]?s|secs?|millis|micros|nanos|(milli)?seconds"
+    "|minutes|hours|days){0,3}"
 )
+SEPARATOR_TABLE = str.maketrans("", "", string.punctuation + string.whitespace)
 MAX_NAME_LENGTH = 200
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
@@ -115,9 +116,9 @@ def parse_vector(values: Any, dimension: int, metric: str) -> Vector:
 
 @functools.lru_cache(maxsize=10_000)
 def is_expire_time_name(name: str) -> bool:
-    words = re.findall(r"[^\W_]+", re.sub("([a-z])([A-Z])", r"\1_\2", name[-MAX_NAME_LENGTH:]).lower())
-    return bool(EXPIRE_NAME_PATTERN.fullmatch("_".join(words))) or (
-        "." in name and any(map(is_expire_time_name, name.split(".")))
+    return any(
+        EXPIRE_NAME_PATTERN.fullmatch(part[-MAX_NAME_LENGTH:].translate(SEPARATOR_TABLE).lower())
+        for part in {name, *name.split(".")}
     )
 
 

@@ -91,7 +91,7 @@ void AddImportCommand(CLI::App& app) {
       add_column("--expire-column", input.table.expire_column, "The column of the items' expire times")
           ->capture_default_str();
   add_column("--ignore-column", input.ignored_columns,
-             "Do not read this column, even if it looks like expire times");
+             "Do not read this column, even if it is named like expire times");
   add_column("--user-ignore-column", input.users.ignored_columns, "Like --ignore-column, only for --users")
       ->needs(users);
   add_column("--item-ignore-column", input.items.ignored_columns, "Like --ignore-column, only for --items")
@@ -102,6 +102,8 @@ void AddImportCommand(CLI::App& app) {
       ->group("Tables");
   AddQuotingFlag(command, input.table);
   AddSignedIdsFlag(command, input.table.has_signed_ids);
+  command.add_flag("--last-file-wins", input.may_files_conflict,
+                   "If files have different rows for one ID, accept that of the last file");
   command.add_flag("--replace", options->may_replace_rows,
                    "Let row indices overwrite the IDs of a cluster that already has such rows");
   command

@@ -8,7 +8,7 @@ EXPIRE_TIME_NAMES = [
 ]
 ORDINARY_NAMES = [
     *("is_expired", "expired", "never_expires", "expired food", "expiry_policy", "experiment", "visible_to"),
-    *("premiere_at", "end_ts", "bottle", "ttl_views", "created_at", "deadline_missed"),
+    *("premiere_at", "end_ts", "bottle", "ttl_views", "created_at", "deadline_missed", "expat"),
 ]
 CAPTIONS = [
     "use code SAVE10 (expires: 2096-12-31)",

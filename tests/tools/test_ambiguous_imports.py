@@ -4,11 +4,10 @@ import csv
 import gzip
 import json
 import subprocess
-import time
 
 import pytest
 
-from tests.tools.durations import CONTAINERS_WITH_DEADLINES, TEXTS_WITH_DURATIONS, TEXTS_WITHOUT_DURATIONS
+from tests.tools.expire_names import CAPTIONS, EXPIRE_TIME_NAMES, ORDINARY_NAMES
 from tests.tools.rows import (
     assert_items,
     format_json_lines,
@@ -58,60 +57,9 @@ def test_ignoring_the_users_expire_times_keeps_those_of_the_items(empty_cluster,
 @pytest.mark.parametrize(
     ("name", "columns"),
     [
-        ("meta.expires_at", {"meta": ["a", json.dumps({"a": "b: c", "expires_at": TIME_MS})]}),
-        ("meta.ttl", {"meta": [None, {"ttl": 60}]}),
-        ("meta.ttl", {"meta": [[], [{"ttl": None}, {"ttl": 60}]]}),
-        ("meta.ttl", {"meta": [[], [("a", 1), ("ttl", 60)]]}),
-        ("meta.ttl", {"meta": [[], [{"key": "ttl", "value": 60}]]}),
-        ("meta.ttl", {"meta": [[], [{"Value": "60", "Name": "ttl"}]]}),
-        ("meta.ttl", {"meta": ["", '\n{"ttl": 60}']}),
-        ("meta.ttl", {"meta": ["", r"{\u0022ttl\u0022: 60}"]}),
-        ("meta.ttl", {"meta": ["", "{a=b, ttl=60}"]}),
-        *(("meta.ttl", {"meta": ["", text]}) for text in TEXTS_WITH_DURATIONS),
-        *(("meta.deadline", {"meta": ["", text]}) for text in CONTAINERS_WITH_DEADLINES),
-        ("meta.ttl", {"meta": ["", '"ttl"=>"60", "a"=>"b"']}),
-        ("meta.ttl", {"meta": ["", "<ttl>60</ttl>"]}),
-        ("meta.ns:Expiry", {"meta": ["", '<a><ns:Expiry zone="UTC">\n 2096-10-02</ns:Expiry></a>']}),
-        ("meta.expires", {"meta": ["", f'<clip id="1" expires="{TIME_MS}"/>']}),
-        ("meta.expires", {"meta": ["", "title: a\nexpires: 2096-10-02T07:06:40Z\n"]}),
-        ("meta.validUntil", {"meta": ["", f"{{a: 1, validUntil: {TIME_MS}}}"]}),
-        ("meta.ttl", {"meta": ["", "lang=en&ttl=7d"]}),
-        ("meta.expires", {"meta": ["", f'<clip title="a b" expires="{TIME_MS}"/>']}),
-        ("meta.ttl", {"meta": ["", f"<clip title='{'a b' * 200}' media:ttl='60'/>"]}),
-        ("meta.ttl", {"meta": ["", 'title="a b" ttl=60']}),
-        ("meta.ttl", {"meta": ["", "- ttl: 5"]}),
-        ("meta.ttl", {"meta": ["", "rules:\n  - ttl: 5 # days\n"]}),
-        ("meta.cache.ttl", {"meta": ["", "cache.ttl=60"]}),
-        ("meta.cache.ttl", {"meta": ["", "a: b\ncache.ttl: 60"]}),
-        ("meta.ttl", {"meta": ["", "url=https://example.com/a,ttl=60"]}),
-        ("meta.expires", {"meta": ["", f"url=https://example.com/a?b=c;expires={TIME_MS}"]}),
-        ("meta.__meta.expires_at", {"meta": ["", f"k=v;__meta.expires_at={TIME_MS}"]}),
-        ("meta.TTL", {"meta": ["", "TTL=60"]}),
-        ("meta.ExpiresIn", {"meta": ["", "Lang=en;ExpiresIn=60"]}),
-        ("meta.expires_at", {"meta": ["", f"Row(lang='en', expires_at={TIME_MS})"]}),
-        ("meta.ttl", {"meta": ["", "Map(a -> b, ttl -> 60)"]}),
-        ("meta.expires_at", {"meta": ["", json.dumps({"expires_at": "Sun, 17 Mar 2030 17:46:40 GMT"})]}),
-        ("meta.expires_at", {"meta": ["", "{expires_at=Sun Mar 17 17:46:40 UTC 2030}"]}),
-        ("meta.expires_at", {"meta": ["", f"[('expires_at', np.int64({TIME_MS}))]"]}),
+        *((name, {name: [None, TIME_MS]}) for name in EXPIRE_TIME_NAMES),
         ("expires_at", {"expire_time_ms": [TIME_MS, None], "expires_at": [None, "Sun, 17 Mar 2030"]}),
-        ("plan.end_ts", {"expire_time_ms": [TIME_MS, None], "plan.end_ts": [None, TIME_MS * 1000]}),
-        ("end_ts", {"end_ts": [1_500_000_000_000, TIME_MS]}),
-        ("meta.removeAt", {"meta.removeAt": [None, TIME_MS * 1000]}),
-        ("end_micros", {"end_micros": [1_500_000_000_000_000, TIME_MS * 1000]}),
-        ("end_usec", {"end_usec": [1_500_000_000_000_000, TIME_MS * 1000]}),
-        ("EndUnixNano", {"EndUnixNano": [1_500_000_000 * 10**9, TIME_MS * 10**6]}),
-        ("end_micros", {"end_micros": [int(time.time()) + 7 * 86400] * 2}),
-        ("delete_at_ns", {"delete_at_ns": [(int(time.time()) + 7 * 86400) * 1000] * 2}),
-        ("EndUnixNano", {"EndUnixNano": [(int(time.time()) + 7 * 86400) * 10**6] * 2}),
-        ("end_seconds", {"end_seconds": [1_500_000_000, TIME_MS // 1000]}),
-        ("end_ts", {"id": [0, 1, 2], "vector": [TEXTS[0]] * 3, "end_ts": [TIME_MS, TIME_MS, 1]}),
-        ("scheduled_removal", {"scheduled_removal": ["2096-10-02"] * 2}),
-        ("ablauf", {"ablauf": ["2096-10-02 07:06:40+02", "2096-10-03"]}),
-        ("c3", {"c3": [int(time.time()) + 7 * 86400] * 2}),
-        ("meta.expiry", {"meta": ["", json.dumps({"expiry": {"kind": "absolute", "ms": TIME_MS}})]}),
         ("expires_at", {"expire_time_ms": [TIME_MS, ""], "expires_at": [TIME_MS] * 2}),
-        ("end_ts", {"expire_time_ms": [TIME_MS, None], "end_ts": [None, TIME_MS]}),
-        ("ends", {"expire_time_ms": [None, TIME_MS], "ends": ["2096-10-02T07:06:40Z", None]}),
     ],
 )
 def test_expire_time_in_an_unread_column_is_not_dropped(module_cluster, write_table, name, columns):
@@ -136,38 +84,35 @@ def test_other_times_and_text_are_accepted(empty_cluster, client, write_table):
     assert_items(client, range(2), VECTORS, [TIME_MS, -1])
 
 
-@pytest.mark.parametrize("text", TEXTS_WITHOUT_DURATIONS)
-def test_text_that_only_resembles_a_duration_is_accepted(module_cluster, write_table, text):
-    run_command(module_cluster, "import", "--items", write_table(meta=["", text]), "--dry-run")
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("meta.ttl", {"ttl": 60}),
+        ("meta.ttl", [1, [{"ttl": None}, {"ttl": 60}]]),
+        ("meta.expiry.ms", {"expiry": {"ms": 1}}),
+    ],
+)
+def test_nested_json_field_with_an_expire_time_name_is_refused(module_cluster, tmp_path, name, value):
+    arguments = [
+        module_cluster,
+        "import",
+        "--items",
+        write_part(tmp_path / "a.jsonl", [0], meta=value),
+        "--dry-run",
+    ]
+    assert f'"{name}" looks like an expire time' in get_error_output(*arguments)
+    run_command(*arguments, "--ignore-column=meta")
 
 
-def test_table_without_expire_times_is_accepted(empty_cluster, client, write_table):
-    path = write_table(
-        timestamp=[int(time.time() * 1000)] * 2,
-        release_date=["2096-10-02"] * 2,
-        end_date=["2020-01-01", "9999-12-31"],
-        tweet=[(int(time.time()) + 86400 * 100) * 10**9] * 2,
-        author_id=[int(time.time()) + 86400 * 100] * 2,
-        position_end=[1000, 3_000_000_000],
-        clip_end_ns=[3_000_000_000] * 2,
-        caption=["me vs my deadline -> 2 hours left", "Ping shows TTL=64, what does it mean?"],
-        comment=["Deadline = 5 PM", "@the_deadline_guy: 3 tips"],
-        link=["https://example.com/token=a&expires=1900000000&b/c"] * 2,
-        clip_end_micros=[3_000_000_000] * 2,
-        end_micros=[9_000_000_000] * 2,
-        end_us=[1_500_000_000, int(time.time()) + 7 * 86400],
-        episode_end_us=[int(time.time()) + 7 * 86400] * 2,
-        clip_end_nanos=[3_000_000_000] * 2,
-        signed=[f"https://example.com/a?b=c,d{text}Expires=1900000000" for text in ("&amp;", r"\u0026")],
-        quote=['He said "too low" ttl=60', "my router - ttl: 5"],
-        notes=["- Deadline: 2096-10-02", "I changed cache.ttl=60"],
-        barcode=[4006381333931] * 2,
-        deleted_by=[3_000_000_000] * 2,
-        description=["Application deadline: 2096-10-02", "Offer expires: 2096-10-02"],
-        url=["https://example.com/a?Expires=1900000000", "/a?b=c&expires_at=1900000000"],
-    )
-    run_command(empty_cluster, "import", "--items", path, "--wait")
-    assert_items(client, range(2), VECTORS)
+def test_unread_values_are_not_searched(empty_cluster, client, write_table):
+    columns = {name: [None, TIME_MS] for name in ORDINARY_NAMES}
+    columns |= {f"caption_{index}": ["", caption] for index, caption in enumerate(CAPTIONS)}
+    for times in ([None, None], [TIME_MS, None]):
+        path = write_table(expire_time_ms=times, **columns)
+        output = run_command(empty_cluster, "import", "--items", path, "--wait").stderr
+        assert f"these fields are ignored: {', '.join(sorted(columns))}\n" in output
+        assert f"{times.count(None)} of 2 items have no expire time" in output
+        assert_items(client, range(2), VECTORS, [time_ms or -1 for time_ms in times])
 
 
 def test_expire_time_in_a_vector_object_is_not_dropped(empty_cluster, client, tmp_path):
@@ -319,7 +264,7 @@ def test_name_precedes_the_names_that_extend_it(empty_cluster, client, tmp_path,
     for row, name in enumerate(names):
         (tmp_path / name).parent.mkdir(exist_ok=True)
         (tmp_path / name).write_bytes(format_json_lines([0], VECTORS[row : row + 1]))
-    run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
+    run_command(empty_cluster, "import", "--items", tmp_path, "--last-file-wins", "--wait")
     assert_items(client, [0], VECTORS[1:])
 
 
@@ -365,51 +310,26 @@ def test_zstd_with_the_largest_window(empty_cluster, client, tmp_path):
     assert_items(client, range(2), VECTORS)
 
 
-@pytest.mark.parametrize(
-    ("name", "copy_name"),
-    [
-        *(("a.jsonl", f"a.jsonl{suffix}") for suffix in (".bak", ".orig", "~", ".~1~", ".20270108", ".gz")),
-        *(("a.csv", name) for name in ("a.csv.bak", "a.bak.csv", "a_OLD.csv", "a - Copy (2).csv")),
-        *(("a.jsonl", name) for name in ("a_old.jsonl.gz", "a.old", "a.old.1.jsonl")),
-        ("a.jsonl.gz", "a.jsonl.orig"),
-        ("a.jsonl", "#a.jsonl#"),
-        ("a.jsonl", "Copy of a.jsonl"),
-        ("part-0", "part-0~"),
-        *(("dt=2027-01-08/a.jsonl", f"dt=2027-01-08{marker}/a.jsonl") for marker in ("_old", " - Copy")),
-        ("brand=a/a.jsonl", "brand=a_bak/a.jsonl"),
-        ("day1/a.jsonl", "day1.bak/b.jsonl"),
-    ],
-)
-def test_backup_copy_beside_its_original_is_refused(module_cluster, tmp_path, name, copy_name):
-    for path in (tmp_path / name, tmp_path / copy_name):
-        path.parent.mkdir(exist_ok=True)
-        data = (
-            f"id,vector\n0,{TEXTS[0]}\n".encode() if ".csv" in name else format_json_lines([0], VECTORS[:1])
-        )
-        path.write_bytes(gzip.compress(data) if path.suffix == ".gz" else data)
-    original, copy = (tmp_path / path.split("/")[0] for path in (name, copy_name))
-    for paths in ([tmp_path], [f"{tmp_path}/"], [original, copy]):
-        error = get_error_output(module_cluster, "import", "--dry-run", "--items", *paths)
-        assert f"{copy} looks like a backup copy of {original};" in error
+@pytest.mark.parametrize("name", ["music_original.jsonl", "music.jsonl.bak", "sports/1.jsonl"])
+def test_files_are_refused_only_if_their_rows_conflict(empty_cluster, client, tmp_path, name):
+    first = write_part(tmp_path / "music.jsonl", [0, 1])
+    second = write_part(tmp_path / name, [1, 2])
+    run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
+    assert_items(client, range(3), VECTORS[[0, 0, 0]])
+    for changes in ({"expire_time_ms": TIME_MS}, {"vector": VECTORS[1]}):
+        write_part(second, [1, 2], **changes)
+        for paths in ([tmp_path], [first, second]):
+            error = get_error_output(empty_cluster, "import", "--items", *paths)
+            assert f"{first} and {second} have different rows for ID 1" in error
+    run_command(empty_cluster, "import", "--items", tmp_path, "--last-file-wins", "--wait")
+    assert_items(client, range(3), VECTORS[[0, 1, 1]])
 
 
-def test_backup_names_that_override_no_original_are_accepted(empty_cluster, client, tmp_path):
-    (directory := tmp_path / "items_old").mkdir()
-    (directory / "a.jsonl.md").write_text("A description")
-    for row, name in enumerate(["a.jsonl", "a_oldest.jsonl", "b.jsonl.bak"]):
-        (directory / name).write_bytes(format_json_lines([row], VECTORS[:1]))
-    (tmp_path / "items").write_bytes(format_json_lines([0], VECTORS[1:]))
-    run_command(empty_cluster, "import", "--items", directory, tmp_path / "items", "--wait")
-    assert_items(client, range(3), VECTORS[[1, 0, 0]])
-
-
-def test_partition_value_is_no_backup_marker(module_cluster, tmp_path):
-    for row, name in enumerate(["brand=a", "brand=a_original"]):
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "a.jsonl").write_bytes(format_json_lines([row], VECTORS[:1]))
-    run_command(module_cluster, "import", "--dry-run", "--items", tmp_path)
-    (tmp_path / "brand=a_original").rename(tmp_path / "brand=a.bak")
-    assert "backup copy" in get_error_output(module_cluster, "import", "--dry-run", "--items", tmp_path)
+def test_only_the_last_row_of_each_file_can_conflict(module_cluster, tmp_path):
+    for name in ("a.jsonl", "b.jsonl"):
+        (tmp_path / name).write_bytes(format_json_lines([0, 0], VECTORS))
+    result = run_command(module_cluster, "import", "--items", tmp_path, "--batch-size=1", "--dry-run")
+    assert "1 of 1 items have no expire time" in result.stderr
 
 
 def write_partitions(directory, column, values, **fields):
@@ -421,8 +341,7 @@ def write_partitions(directory, column, values, **fields):
 @pytest.mark.parametrize(
     ("column", "values", "fields"),
     [
-        ("end_date", ["2020-01-01", "2020-01-02", "2096-10-02", "__HIVE_DEFAULT_PARTITION__"], {}),
-        ("ablauf", ["2096-10-02%2007%3A06%3A40"], {}),
+        ("ExpireDate", ["2096-10-02", "__HIVE_DEFAULT_PARTITION__"], {}),
         ("expires_at", ["2020-01-01"], {"expire_time_ms": None}),
     ],
 )
@@ -438,7 +357,7 @@ def test_expire_time_in_a_partition_value_is_not_dropped(module_cluster, tmp_pat
     ("column", "values", "fields"),
     [
         ("dt", ["2020-01-01", "2020-01-02", "2096-10-02"], {}),
-        ("release_date", ["2096-10-02"], {}),
+        ("end_date", ["2096-10-02"], {}),
         ("expire_date", ["2096-10-02"], {"expire_time_ms": TIME_MS}),
         ("expire_date", ["__HIVE_DEFAULT_PARTITION__"], {"expire_time_ms": None}),
     ],
@@ -447,39 +366,6 @@ def test_other_partition_columns_get_a_warning(module_cluster, tmp_path, column,
     write_partitions(tmp_path, column, values, **fields)
     result = run_command(module_cluster, "import", "--items", tmp_path, "--dry-run")
     assert f"these fields are ignored: {column}" in result.stderr
-
-
-@pytest.mark.parametrize("name", ["old_a.jsonl", "a_old_v1.jsonl", "a_backup_2027-01-08T10.jsonl"])
-def test_possible_backup_copy_is_refused_only_if_ids_repeat(empty_cluster, client, tmp_path, name):
-    (original := tmp_path / "a.jsonl").write_bytes(format_json_lines([0], VECTORS[:1]))
-    (copy := tmp_path / name).write_bytes(format_json_lines([0], VECTORS[1:]))
-    error = get_error_output(empty_cluster, "import", "--items", tmp_path)
-    assert f"{copy} looks like a backup copy of {original};" in error
-    run_command(empty_cluster, "import", "--items", copy, original, "--wait")
-    assert_items(client, [0], VECTORS[:1])
-    copy.write_bytes(format_json_lines([1], VECTORS[1:]))
-    run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
-    assert_items(client, range(2), VECTORS)
-
-
-@pytest.mark.parametrize(
-    "names", [("2027-01-08.jsonl", "old_2027-01-08.jsonl"), ("a_original.jsonl", "a_original_old_v1.jsonl")]
-)
-def test_marker_before_digits_or_after_a_marker_denotes_a_backup_copy(module_cluster, tmp_path, names):
-    for row, name in enumerate(names):
-        (tmp_path / name).write_bytes(format_json_lines([0], VECTORS[row : row + 1]))
-    assert "looks like a backup copy" in get_error_output(
-        module_cluster, "import", "--dry-run", "--items", tmp_path
-    )
-
-
-def test_past_date_partition_of_rows_without_expire_times_is_accepted(module_cluster, tmp_path):
-    (tmp_path / "a.jsonl").write_text(json.dumps({"id": 9, "vector": TEXTS[0], "expire_time_ms": TIME_MS}))
-    write_partitions(tmp_path, "dt", ["2020-01-01"], expire_time_ms=None)
-    arguments = [module_cluster, "import", "--items", tmp_path, "--dry-run"]
-    run_command(*arguments)
-    write_partitions(tmp_path, "dt", ["2096-10-02"], expire_time_ms=None)
-    assert '"dt" looks like an expire time' in get_error_output(*arguments)
 
 
 def write_part(path, item_ids, vector=VECTORS[0], **fields):

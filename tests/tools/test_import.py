@@ -58,6 +58,7 @@ def test_last_row_of_an_id_wins_across_formats(empty_cluster, tmp_path):
         "--users",
         users_file,
         "--batch-size=200",
+        "--last-file-wins",
         "--wait",
     ]
     result = run_command(empty_cluster, "import", *arguments)
@@ -297,7 +298,7 @@ def test_directory_of_part_files(empty_cluster, client, tmp_path):
     for name in ("_SUCCESS", "day=1/.part-2.json.crc", "_committed_7"):
         (tmp_path / name).write_text("marker")
     for paths in ([tmp_path], list(tmp_path.iterdir())):
-        run_command(empty_cluster, "import", "--items", *paths, "--wait")
+        run_command(empty_cluster, "import", "--items", *paths, "--last-file-wins", "--wait")
         assert_items(client, [0, 1], USERS[[0, 2]])
     (tmp_path / "day=1").rename(tmp_path / "expire_date=2030-01-01")
     assert "stored only in directory names" in get_error_output(empty_cluster, "import", "--items", tmp_path)

@@ -273,8 +273,12 @@ def test_part_without_the_expire_column_is_refused(module_cluster, tmp_path):
     first = write_table(tmp_path / "0.parquet")
     second = write_table(tmp_path / "1.parquet", expire_time_ms=None)
     assert f'{second}: no row has the column "expire_time_ms", but {first} has it' in get_error_output(
-        module_cluster, "import", "--items", tmp_path
+        module_cluster, "import", "--items", tmp_path, "--expire-column=expire_time_ms"
     )
+    output = run_command(
+        module_cluster, "import", "--items", tmp_path, "--last-file-wins", "--dry-run"
+    ).stderr
+    assert "3 of 3 items have no expire time" in output
 
 
 def test_expire_time_in_a_struct_is_not_dropped(empty_cluster, client, tmp_path):
@@ -331,12 +335,11 @@ def test_index_does_not_replace_a_requested_or_partition_column(module_cluster, 
 @pytest.mark.parametrize(
     ("name", "columns"),
     [
-        ("meta.ttl", {"expire_time_ms": None, "meta": ["a", '{"b": 1}', '{"ttl": 60}']}),
-        ("meta.ttl", {"meta": pa.array(["a", '{"ttl": 60}', None]).dictionary_encode()}),
+        *((name, {name: [None, 60, None]}) for name in ("Expiration Date", "TTLSeconds", "meta.ttl")),
+        ("ttl", {"ttl": pa.array(["", "7d", None]).dictionary_encode()}),
         ("meta.ttl", {"expire_time_ms": None, "meta": [[], [{"ttl": None}], [{"ttl": 60}]]}),
         ("meta.ttl", {"meta": pa.array([{}, {"ttl": 60}, None], pa.map_(pa.string(), pa.int64()))}),
         ("expires_at", {"expires_at": TIMESTAMPS.take([0, 0, 0])}),
-        ("end_ts", {"end_ts": TIMESTAMPS.take([1, 0, 1])}),
     ],
 )
 def test_expire_time_in_an_unread_column_is_not_dropped(module_cluster, tmp_path, name, columns):
@@ -371,6 +374,8 @@ def test_other_times_beside_the_expire_column_are_accepted(empty_cluster, client
         [Decimal(912345678), Decimal(2012345678), Decimal(3012345678)],
         pa.array([2**64 - 1, 2012345678, 3012345678], pa.uint64()),
         ["a", '[4K] "Expired film": 35mm test', "b"],
+        ["a", '{"ttl": 60}', "b"],
+        TIMESTAMPS.take([1, 0, 1]),
         pa.array([{"created_at": "2026-01-01"}] * 3, pa.map_(pa.string(), pa.string())),
         pa.array([{1: "a"}] * 3, pa.map_(pa.int64(), pa.string())),
         [["2026-01-01", "1234567890"]] * 3,
@@ -385,52 +390,31 @@ def test_unread_column_without_expire_times_is_accepted(empty_cluster, client, t
 
 
 def test_corrupt_unread_column_can_be_ignored(empty_cluster, client, tmp_path):
-    path = write_table(tmp_path / "a.parquet", title=["a", "b", "c"])
-    offset = parquet.read_metadata(path).row_group(0).column(3).data_page_offset
+    path = write_table(tmp_path / "a.parquet", title=["a", "b", "c"], ttl=[1, None, 3])
+    group = parquet.read_metadata(path).row_group(0)
     with path.open("r+b") as file:
-        file.seek(offset)
-        file.write(b"\xff" * 8)
+        for index in (3, 4):
+            file.seek(group.column(index).data_page_offset)
+            file.write(b"\xff" * 8)
     arguments = [empty_cluster, "import", "--items", path, "--wait"]
-    assert '--ignore-column "title"' in get_error_output(*arguments)
-    run_command(*arguments, "--ignore-column=title")
+    assert 'column "ttl": ' in get_error_output(*arguments)
+    run_command(*arguments, "--ignore-column=ttl")
     assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
 
 
 @pytest.mark.parametrize(
     "values",
     [
-        [None, [{"key": "ttl", "value": 60}], []],
-        [None, b'{"ttl": 60}', b"\xff"],
-        [None, '"ttl"=>"60"', ""],
-        ["a1", "<ttl>60</ttl>", ""],
-        [None, [{"key": "ttl", "value": value} for value in (-1, 0, 60)], []],
-        [None, [{"key": "ttl", "value": "7d"}], []],
-        [None, [["a"], None, ["ttl", "60"]], []],
+        [None, [[{"a": 1, "ttl": 60}]], []],
+        pa.array([None, [{}, {"a": 1, "ttl": 60}], []], pa.list_(pa.map_(pa.string(), pa.int64()))),
         pa.array([None, {1: {"ttl": 60}}, {}], pa.map_(pa.int64(), pa.struct({"ttl": pa.int64()}))),
-        pa.array([None, ['{"ttl": 60}'], ["a"]], pa.list_(pa.string(), 1)),
+        pa.array([None, [{"ttl": 60}], [None]], pa.list_(pa.struct({"ttl": pa.int64()}), 1)),
     ],
 )
 def test_nested_expire_time_is_not_dropped(module_cluster, tmp_path, values):
     arguments = [module_cluster, "import", "--items", write_table(tmp_path / "a.parquet", meta=values)]
     assert '"meta.ttl" looks like an expire time' in get_error_output(*arguments, "--dry-run")
     run_command(*arguments, "--dry-run", "--ignore-column=meta.ttl")
-
-
-@pytest.mark.parametrize(
-    ("name", "values"),
-    [
-        ("end_ts", [1_500_000_000_000] * 1999 + [TIMES[0]]),
-        ("end_ts", [0] * 1999 + [TIMES[0] * 1000]),
-        ("ablauf", pa.array([1_500_000_000_000] * 900 + [TIMES[0]] * 1100, TIMESTAMPS.type)),
-        ("meta", ["a1"] * 1999 + ["ttl: 60"]),
-        ("meta", ["a1"] * 1999 + ["ttl: P7D"]),
-    ],
-)
-def test_expire_times_in_late_rows_are_not_dropped(module_cluster, tmp_path, name, values):
-    path = write_long_table(tmp_path / "a.parquet", {name: values})
-    arguments = [module_cluster, "import", "--items", path, "--dry-run"]
-    assert "looks like an expire time" in get_error_output(*arguments)
-    run_command(*arguments, "--ignore-column", name)
 
 
 @pytest.mark.parametrize("name", ["EXPIRE_TIME_MS", "EXPIRES_AT"])
@@ -513,10 +497,10 @@ def test_large_unread_dictionary_needs_little_memory(module_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("is_dictionary", [False, True])
-def test_samples_are_aligned_with_the_expire_times(module_cluster, tmp_path, is_dictionary):
+def test_unread_fields_are_aligned_with_the_expire_times(module_cluster, tmp_path, is_dictionary):
     rows = np.arange(30_000)
     has_time = rows % 7 > 0
-    meta = pa.array([f'{{"{"ttl" if flag else "age"}": 60}}{" " * 500}' for flag in has_time])
+    durations = pa.array(["7d" if flag else None for flag in has_time])
     arguments = [
         module_cluster,
         "import",
@@ -529,7 +513,8 @@ def test_samples_are_aligned_with_the_expire_times(module_cluster, tmp_path, is_
     def write_rows():
         columns = {
             "expire_time_ms": pa.array(rows + TIMES[0], mask=~has_time),
-            "meta": meta.dictionary_encode() if is_dictionary else meta,
+            "ttl": durations.dictionary_encode() if is_dictionary else durations,
+            "expires_at": pa.array(rows, mask=rows % 7 != 1),
         }
         write_long_table(tmp_path / "a.parquet", columns, row_group_size=15_000)
 
@@ -537,41 +522,14 @@ def test_samples_are_aligned_with_the_expire_times(module_cluster, tmp_path, is_
     run_command(*arguments)
     has_time[29_000] = False
     write_rows()
-    assert 'row 29000: "meta.ttl" looks like an expire time' in get_error_output(*arguments)
-
-
-@pytest.mark.parametrize(
-    ("name", "future_value", "other_value", "future_count", "is_refused"),
-    [
-        ("shown_at", TIMES[0], 1_500_000_000_000, 999, False),
-        ("shown_at", TIMES[0], 1_500_000_000_000, 1000, False),
-        ("shown_at", TIMES[0], 1_500_000_000_000, 1001, True),
-        ("shown_at", TIMES[0], 0, 10, True),
-        ("shown_at", datetime.datetime(2096, 1, 1), datetime.datetime(2020, 1, 1), 999, False),
-        ("shown_at", "2096-10-02", "episode 7", 999, False),
-        ("shown_at", "2096-10-02", "-1", 10, True),
-        ("shown_at", "2096-10-02", "unknown", 10, True),
-        ("shown_at", "2096-10-02", "page: 7", 1001, True),
-        ("end_ts", TIMES[0], 1_500_000_000_000, 1, True),
-        ("end_ts", TIMES[0], 7, 999, False),
-    ],
-)
-def test_parquet_and_csv_count_the_same_share_of_future_times(
-    module_cluster, tmp_path, name, future_value, other_value, future_count, is_refused
-):
-    values = [future_value] * future_count + [other_value] * (2000 - future_count)
-    rows = "".join(f"{row},1 1 1 1 1 1 1 1,{value}\n" for row, value in enumerate(values))
-    (csv_path := tmp_path / "a.csv").write_text(f"id,vector,{name}\n{rows}")
-    for path in (csv_path, write_long_table(tmp_path / "a.parquet", {name: values}, row_group_size=100)):
-        result = run_command(module_cluster, "import", "--items", path, "--dry-run", check=False)
-        assert (result.returncode != 0, "times in the future" in result.stderr) == (is_refused,) * 2, path
+    assert 'row 29000 (ID 29000): "ttl" looks like an expire time' in get_error_output(*arguments)
 
 
 @pytest.mark.parametrize("is_nested", [False, True])
 def test_unread_parquet_column_of_any_type_may_be_null(module_cluster, tmp_path, is_nested):
     types = [pa.date32(), pa.date64(), pa.timestamp("ms", "UTC"), pa.duration("s"), pa.time32("s"), pa.null()]
     types += [pa.decimal128(20, 2), pa.uint64(), pa.float32(), pa.bool_(), pa.large_string(), pa.binary()]
-    columns = {f"column_{index}": pa.nulls(2000, data_type) for index, data_type in enumerate(types)}
+    columns = {f"expiry.{index}": pa.nulls(2000, data_type) for index, data_type in enumerate(types)}
     if is_nested:
         columns = {name: pa.StructArray.from_arrays([array], ["a"]) for name, array in columns.items()}
     run_command(
@@ -583,13 +541,14 @@ def test_unread_parquet_column_of_any_type_may_be_null(module_cluster, tmp_path,
 def test_codec_in_a_name_does_not_change_the_order(empty_cluster, client, tmp_path, extensions):
     write_table(tmp_path / f"items.{extensions}", vector=LISTS[::-1])
     write_table(tmp_path / f"items_2.{extensions}")
-    run_command(empty_cluster, "import", "--items", tmp_path, "--wait")
+    assert "different rows for ID" in get_error_output(empty_cluster, "import", "--items", tmp_path)
+    run_command(empty_cluster, "import", "--items", tmp_path, "--last-file-wins", "--wait")
     assert_items(client, IDS, VECTORS, EXPECTED_TIMES)
 
 
-def test_partitions_of_future_end_dates_are_refused(module_cluster, tmp_path):
+def test_partitions_of_expire_dates_are_refused(module_cluster, tmp_path):
     dates = [datetime.date(year, 10, 2) for year in (2020, 2021, 2096)]
     parquet.write_to_dataset(
-        pa.table({"id": IDS, "vector": LISTS, "end_date": dates}), tmp_path, ["end_date"]
+        pa.table({"id": IDS, "vector": LISTS, "expire_date": dates}), tmp_path, ["expire_date"]
     )
     assert "directory names" in get_error_output(module_cluster, "import", "--items", tmp_path, "--dry-run")

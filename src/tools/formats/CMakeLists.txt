@@ -3,7 +3,7 @@ find_package(simdjson REQUIRED)
 add_module(formats snapknn_protocol absl::time Boost::iostreams simdjson::simdjson zstd)
 
 # Each script becomes a string literal, so that the binary needs no other file of the project.
-foreach(script IN ITEMS encode_columns.py read_parquet.py sample_values.py write_parquet.py)
+foreach(script IN ITEMS encode_columns.py expire_fields.py read_parquet.py write_parquet.py)
   file(READ ${script} contents)
   file(CONFIGURE OUTPUT ${CMAKE_CURRENT_BINARY_DIR}/${script}.inc CONTENT "R\"script(@contents@)script\"" @ONLY)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${script})

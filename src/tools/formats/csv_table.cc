@@ -163,7 +163,7 @@ void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& bl
     unread_columns.push_back(header.names[index]);
     unread_indices.push_back(index);
   }
-  std::vector<UnreadValue> unread_values;
+  std::vector<std::string_view> filled_columns;
   RowDecoder decoder(file->options,
                      {.path = file->path,
                       .has_expire_column = header.expire_index.has_value(),
@@ -187,13 +187,14 @@ void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& bl
           "the row is valid with both kinds of escapes, but has other values with each; pass --quoting "
           "backslash if Spark wrote the file, or --quoting rfc4180 if quotes are doubled");
     }
-    unread_values.clear();
-    for (const size_t index : unread_indices)
-      unread_values.push_back({header.names[index], record.fields[index]});
+    filled_columns.clear();
+    for (const size_t index : unread_indices) {
+      if (!IsMissingValue(record.fields[index])) filled_columns.push_back(header.names[index]);
+    }
     const RowFields fields{.id = record.fields[header.id_index],
                            .expire_time = header.expire_index ? record.fields[*header.expire_index] : "",
                            .vector = record.fields[header.vector_index],
-                           .unread_values = unread_values};
+                           .filled_columns = filled_columns};
     try {
       decoder.VisitRow(fields, line_number, visit);
     } catch (const Error& error) {

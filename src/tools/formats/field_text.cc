@@ -43,7 +43,8 @@ std::optional<absl::Time> MatchTimeFormats(const std::string& text,
 }
 
 int64_t ParseIsoTime(std::string_view text) {
-  const std::string terminated(text);
+  std::string terminated(text);
+  std::ranges::replace(terminated, ',', '.');  // ISO 8601 allows both before the fraction of a second.
   const std::optional<absl::Time> time = MatchTimeFormats(
       terminated, {"%Y-%m-%d %H:%M:%E*S %Ez", "%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d %H:%M:%E*S UTC",
                    "%Y-%m-%d %H:%M%Ez", "%Y-%m-%d%ET%H:%M%Ez", "%E4Y%m%d%ET%H%M%E*S%Ez"});
@@ -117,12 +118,16 @@ bool ResemblesId(std::string_view text) {
          text.find_first_not_of("0123456789-. ") == std::string_view::npos;
 }
 
-std::optional<int64_t> ParseExpireTime(std::string_view text) {
+bool IsMissingValue(std::string_view text) {
   constexpr auto kMissingValues =
       std::to_array<std::string_view>({"", "null", "NULL", "\\N", "NA", "nan", "NaN", "NaT"});
+  return std::ranges::count(kMissingValues, StripWhitespace(text)) > 0;
+}
+
+std::optional<int64_t> ParseExpireTime(std::string_view text) {
   text = StripWhitespace(text);
   if (const auto time_ms = ParseNumber<int64_t>(text); time_ms >= kNeverExpires) return time_ms;
-  if (std::ranges::count(kMissingValues, text) > 0) return std::nullopt;
+  if (IsMissingValue(text)) return std::nullopt;
   if (text == "infinity" || text == "Infinity") return kNeverExpires;
   // pandas stores an integer column with missing values as float64, which represents a time exactly.
   const std::optional<double> number = ParseNumber<double>(text);

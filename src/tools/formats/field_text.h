@@ -29,8 +29,11 @@ inline fmt::format_int FormatId(uint64_t id, bool has_signed_ids) {
   return has_signed_ids ? fmt::format_int(static_cast<int64_t>(id)) : fmt::format_int(id);
 }
 
+// Recognizes the common spellings of null.
+bool IsMissingValue(std::string_view text);
+
 // Parses Unix milliseconds or an ISO 8601 time with a zone, and drops fractions of a millisecond. Returns -1
-// for "-1" and "infinity", and nullopt for the common spellings of a missing value.
+// for "-1" and "infinity", and nullopt for a missing value.
 std::optional<int64_t> ParseExpireTime(std::string_view text);
 
 // Returns the float32 that is nearest to the float64 that is nearest to `text`, as NumPy does. `index` is the

@@ -28,10 +28,9 @@ std::string_view GetText(json::value value) {
                                 : token.substr(0, token.find_first_of(kWhitespace));
 }
 
-// Returns the text of a value without validating it. A string loses its quotes, but keeps its escapes.
+// Returns the first token of a value without validating it. A string loses its quotes, but keeps its escapes.
 std::string_view GetRawText(json::value value) {
   std::string_view token = value.raw_json_token();
-  if (token.starts_with('[')) return value.get_array().value().raw_json();
   token = token.substr(0, token.find_last_not_of(kWhitespace) + 1);
   return token.starts_with('"') ? token.substr(1, token.size() - 2) : token;
 }
@@ -60,11 +59,13 @@ class RowParser {
   }
 
  private:
+  static constexpr size_t kMaxDepth = 16;
+
   TableRow ParseObject(json::object object) {
     row_ = {.path = path_};
     has_id_ = has_vector_ = false;
     unread_fields_.clear();
-    unread_values_.clear();
+    filled_fields_.clear();
     nested_name_count_ = 0;
     ParseFields(object, /*parent=*/{}, /*depth=*/0);
     constexpr std::string_view kSubject = "the object has no field";
@@ -72,7 +73,7 @@ class RowParser {
     if (!has_vector_) ThrowMissingColumn(kSubject, options_, ColumnRole::kVector, unread_fields_);
     row_.vector = vector_;
     row_.unread_columns = unread_fields_;
-    row_.unread_values = unread_values_;
+    row_.filled_columns = filled_fields_;
     return row_;
   }
 
@@ -85,7 +86,6 @@ class RowParser {
   }
 
   void ParseField(std::string_view name, json::value value, size_t depth) {
-    constexpr size_t kMaxDepth = 16;
     const auto match_name = [name](std::string_view column, bool& has_column) {
       if (column.empty() || name != column) return false;
       if (!std::exchange(has_column, true)) return true;
@@ -102,7 +102,23 @@ class RowParser {
       ParseFields(value.get_object(), name, depth + 1);
     } else {
       unread_fields_.push_back(name);
-      unread_values_.push_back({name, GetRawText(value)});
+      CollectFilledFields(name, value, depth);
+    }
+  }
+
+  // The fields within a list have names, although no flag can select them.
+  void CollectFilledFields(std::string_view name, json::value value, size_t depth) {
+    const std::string_view token = value.raw_json_token();
+    if (depth < kMaxDepth && token.starts_with('[')) {
+      for (const json::value element : value.get_array()) CollectFilledFields(name, element, depth + 1);
+    } else if (depth < kMaxDepth && token.starts_with('{')) {
+      for (json::field field : value.get_object()) {
+        const std::string_view field_name = JoinNames(name, field.unescaped_key());
+        CollectFilledFields(field_name, field.value(), depth + 1);
+      }
+    } else if ((filled_fields_.empty() || filled_fields_.back() != name) &&
+               !IsMissingValue(GetRawText(value))) {
+      filled_fields_.push_back(name);
     }
   }
 
@@ -186,7 +202,7 @@ class RowParser {
   std::deque<std::string> nested_names_;
   size_t nested_name_count_ = 0;
   std::vector<std::string_view> unread_fields_;
-  std::vector<UnreadValue> unread_values_;
+  std::vector<std::string_view> filled_fields_;
 };
 
 void VisitLines(const std::filesystem::path& path, const TableOptions& options, const LineBlock& block,

@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "tools/formats/column_errors.h"
+#include "tools/formats/expire_names.h"
 #include "tools/formats/python_process.h"
 #include "tools/formats/row_decoder.h"
 
@@ -14,13 +15,13 @@ namespace {
 constexpr std::string_view kEncodingModule =
 #include "encode_columns.py.inc"
     ;
-constexpr std::string_view kSamplingModule =
-#include "sample_values.py.inc"
+constexpr std::string_view kExpireFieldsModule =
+#include "expire_fields.py.inc"
     ;
 
 // The script's first line defines the modules that it imports, whose sources are the last arguments.
 constexpr std::string_view kScript =
-    "for name in 'encode_columns', 'sample_values': "
+    "for name in 'encode_columns', 'expire_fields': "
     "exec(sys.argv.pop(), vars(sys.modules.setdefault(name, type(sys)(name))))\n"
 #include "read_parquet.py.inc"
     ;
@@ -37,26 +38,15 @@ enum BufferIndex : uint8_t {
   kTimes,
   kVectorSizes,
   kVectors,
-  kSampleName,
-  kSampleRows,
-  kSampleWeights,
-  kSampleTimeFlags,
-  kSampleSizes,
-  kSamples,
+  kFieldRows,
+  kFieldNameSizes,
+  kFieldNames,
   kBufferCount
 };
 using TableFrame = std::array<std::string, kBufferCount>;
 
 // read_parquet.py describes these values.
-enum class FrameKind : uint8_t {
-  kFloatVectors,
-  kTextVectors,
-  kMissingId,
-  kMissingVector,
-  kNamedVectors,
-  kSamples,
-  kSamplesWithExpireColumn
-};
+enum class FrameKind : uint8_t { kFloatVectors, kTextVectors, kMissingId, kMissingVector, kNamedVectors };
 
 struct FrameHeader {
   uint64_t first_row;
@@ -84,31 +74,6 @@ class ValueCursor {
   std::string_view values_;
 };
 
-void VisitSamples(const TableFrame& frame, FrameHeader header,
-                  std::span<const std::string_view> unread_columns, RowVisitor visit) {
-  UnreadValue value{.column = frame[kSampleName]};
-  TableRow row{.path = frame[kPath],
-               .has_expire_column = header.kind == FrameKind::kSamplesWithExpireColumn,
-               .unread_columns = unread_columns,
-               .unread_values = {&value, 1},
-               .is_sample = true};
-  const std::vector<uint64_t> row_offsets = CopyArray<uint64_t>(frame[kSampleRows]);
-  const std::vector<uint64_t> weights = CopyArray<uint64_t>(frame[kSampleWeights]);
-  ValueCursor samples(frame[kSampleSizes], frame[kSamples]);
-  for (size_t index = 0; index < row_offsets.size(); ++index) {
-    value.text = samples.TakeValue();
-    value.weight = weights.at(index);
-    row.expire_time_ms = frame[kSampleTimeFlags].at(index) != 0 ? std::optional<int64_t>(-1) : std::nullopt;
-    try {
-      visit(row);
-    } catch (const Error& error) {
-      throw Error(ErrorCode::kInvalid, "{}: row {}: {}", row.path, header.first_row + row_offsets[index],
-                  error.what());
-    }
-    row.unread_columns = {};
-  }
-}
-
 void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const TableOptions& options,
                 RowVisitor visit) {
   const TableFrame& frame = *frame_owner;
@@ -127,21 +92,24 @@ void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const Tabl
   } catch (const Error& error) {
     throw Error(ErrorCode::kInvalid, "{}: {}", frame[kPath], error.what());
   }
-  if (header.kind == FrameKind::kSamples || header.kind == FrameKind::kSamplesWithExpireColumn) {
-    VisitSamples(frame, header, unread_columns, visit);
-    return;
-  }
   ValueCursor ids(frame[kIdSizes], frame[kIds]);
   ValueCursor times(frame[kTimeSizes], frame[kTimes]);
   ValueCursor vectors(frame[kVectorSizes], frame[kVectors]);
+  ValueCursor field_names(frame[kFieldNameSizes], frame[kFieldNames]);
+  const std::vector<uint64_t> field_rows = CopyArray<uint64_t>(frame[kFieldRows]);
+  auto field_row = field_rows.begin();
+  std::vector<std::string_view> filled_columns;
 
   RowDecoder decoder(
       options,
       {.path = frame[kPath], .has_expire_column = times.HasValue(), .unread_columns = unread_columns}, "row");
   for (uint64_t row_index = header.first_row; ids.HasValue(); ++row_index) {
-    decoder.VisitRow(
-        {ids.TakeValue(), times.TakeValue(), vectors.TakeValue(), header.kind == FrameKind::kTextVectors},
-        row_index, visit);
+    filled_columns.clear();
+    for (; field_row != field_rows.end() && header.first_row + *field_row == row_index; ++field_row)
+      filled_columns.push_back(field_names.TakeValue());
+    decoder.VisitRow({ids.TakeValue(), times.TakeValue(), vectors.TakeValue(),
+                      header.kind == FrameKind::kTextVectors, filled_columns},
+                     row_index, visit);
   }
 }
 
@@ -150,8 +118,8 @@ std::vector<std::string> BuildScriptArguments(const TableOptions& options, Chunk
   arguments.insert(arguments.begin(), {options.id_column, options.vector_column, options.expire_column,
                                        std::to_string(chunk_size.row_count),
                                        options.may_infer_ids ? GetColumnFlag(options, ColumnRole::kId) : "",
-                                       std::to_string(kMaxRowNumberDigitCount)});
-  arguments.emplace_back(kSamplingModule);
+                                       std::to_string(kMaxRowNumberDigitCount), kExpireNamePattern});
+  arguments.emplace_back(kExpireFieldsModule);
   arguments.emplace_back(kEncodingModule);
   return arguments;
 }

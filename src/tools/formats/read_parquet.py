@@ -1,17 +1,16 @@
 """Decodes Parquet files for parquet_table.cc, which embeds this script and validates the rows.
 
-The arguments are ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_ROW_COUNT ID_FLAG ROW_NUMBER_DIGIT_COUNT,
-and then the names of the ignored columns.
+The arguments are ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_ROW_COUNT ID_FLAG ROW_NUMBER_DIGIT_COUNT
+EXPIRE_NAME_PATTERN, and then the names of the ignored columns.
 ID_FLAG is the flag that selects an index, or is empty if no index may replace ID_COLUMN. Standard input has
 the paths, each followed by NUL. A failure is one line on standard error.
 
-Standard output is a sequence of frames. A frame is the sizes of 16 buffers as uint64, and then the
+Standard output is a sequence of frames. A frame is the sizes of 13 buffers as uint64, and then the
 buffers: the path; the index of the first row and the FrameKind, as uint64; and two buffers
 each for the names of the unread columns, the IDs, the expire times and the vectors. The first of such a
 pair has each value's size in bytes as int32, and the second has the concatenated values. A null has size 0.
 IDs and times are always text, so that they are parsed by the same code as those of every other format.
-The last six buffers are those of sample_values.py. Frames with samples have no rows, and follow the rows of
-their row group. Each covers one column, so that memory does not grow with the number of unread columns.
+The last three buffers are those of expire_fields.py.
 """
 
 import collections
@@ -39,7 +38,7 @@ from encode_columns import (
     is_spark_vector,
     is_text,
 )
-from sample_values import coalesce_arrays, encode_samples, find_filled_rows, may_be_time, may_have_fields
+from expire_fields import encode_filled_fields, select_leaves
 
 # Each decoding thread runs at most this far ahead of the output.
 QUEUE_SIZE = 32
@@ -47,12 +46,9 @@ QUEUE_BYTES = 32 << 20
 # A frame has fewer rows than requested if their stored columns are larger than this.
 MAX_BATCH_BYTES = 12 << 20
 MEASURED_ROW_COUNT = 256
-# No metadata bounds the decoded size of repeated text, so unread columns are decoded in small steps.
-SAMPLE_STEP_ROW_COUNT = 512
-SAMPLE_BATCH_BYTES = 2 << 20
-# Each batch of a dictionary type has a copy of the dictionary, but only an index per row.
-DICTIONARY_BATCH_ROW_COUNT = 1 << 18
-# Decoding copies such a dictionary several times, so this limits those of the concurrent sections.
+# The stored size understates repeated map keys, so each value of an unread column counts as this many bytes.
+UNREAD_VALUE_BYTES = 64
+# Decoding copies a dictionary several times, so this limits those of the concurrent sections.
 MAX_DICTIONARY_BYTES = 64 << 20
 MAX_THREAD_COUNT = 8
 INT96_TYPE = pa.timestamp("ms", "UTC")  # Spark writes INT96 in UTC.
@@ -78,8 +74,6 @@ class FrameKind(enum.IntEnum):
     MISSING_ID = 2
     MISSING_VECTOR = 3
     NAMED_VECTORS = 4
-    SAMPLES = 5
-    SAMPLES_WITH_EXPIRE_COLUMN = 6
 
 
 @dataclasses.dataclass(frozen=True)
@@ -99,6 +93,7 @@ class Settings:
     chunk_row_count: int
     id_flag: str
     row_number_digit_count: int
+    expire_name_pattern: re.Pattern[str]
     ignored_columns: list[str]
 
 
@@ -154,24 +149,12 @@ def list_leaf_columns(
             yield path, field.type
 
 
-def list_map_columns(name: str, array: pa.Array) -> dict[str, str]:
-    """Returns the keys of the map `name` by their names as nested columns."""
-    return {f"{name}.{key}": key for key in pc.unique(array.keys).to_pylist()}
-
-
-def expand_map(
-    name: str, expire_column: str | None, columns: Columns, arrays: dict[str, pa.Array], has_int96: bool
-) -> Columns:
-    """Treats the keys of the map `name` as nested columns. Adds `expire_column` to `arrays` if it is one."""
-    array = arrays[name]
-    keys = list_map_columns(name, array)
-    expire_column = expire_column and match_name(expire_column, list(keys))
-    if expire_column is not None and expire_column in keys:
-        times = pc.map_lookup(array, pa.scalar(keys.pop(expire_column), array.type.key_type), "last")
-        arrays[expire_column] = times.cast(INT96_TYPE) if has_int96 else times
-        columns = dataclasses.replace(columns, expire_time=expire_column)
-    unread = [other for other in columns.unread if other != name or not keys]
-    return dataclasses.replace(columns, unread=(*unread, *keys))
+def extract_map_times(name: str, array: pa.Array, expire_column: str) -> pa.Array | None:
+    """Returns the values of the key of the map `name` that `expire_column` selects, if a row has that key."""
+    keys = {f"{name}.{key}": key for key in pc.unique(array.keys).to_pylist()}
+    if (key := keys.get(match_name(expire_column, list(keys)))) is None:
+        return None
+    return pc.map_lookup(array, pa.scalar(key, array.type.key_type), "last")
 
 
 def get_column(batch: pa.RecordBatch, path: tuple[str, ...]) -> pa.Array:
@@ -187,10 +170,12 @@ def encode_frame_start(path: str, first_row: int, kind: FrameKind, names: Iterab
 
 
 def encode_error_frame(path: str, kind: FrameKind, names: Iterable[str]) -> Frame:
-    return [*encode_frame_start(path, 0, kind, names), *[b""] * 12]
+    return [*encode_frame_start(path, 0, kind, names), *[b""] * 9]
 
 
-def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, pa.Array]) -> Frame:
+def encode_frame(
+    path: str, first_row: int, columns: Columns, arrays: dict[str, pa.Array], fields: Frame
+) -> Frame:
     arrays = {name: get_plain_array(array) for name, array in arrays.items()}
     ids, vectors = arrays[columns.id], arrays[columns.vector]
     if pa.types.is_struct(vectors.type) and not is_spark_vector(vectors.type):
@@ -206,7 +191,7 @@ def encode_frame(path: str, first_row: int, columns: Columns, arrays: dict[str, 
             else [b"", b""]
         ),
         *encode_vectors(vectors, columns.vector, first_row),
-        *[b""] * 6,
+        *fields,
     ]
 
 
@@ -220,24 +205,14 @@ def remove_arrow_schema(metadata: "pa.parquet.FileMetaData") -> object:
     return read_metadata(pa.BufferReader(bytes(footer.getvalue()).replace(b"ARROW:schema", b"ARROW:unused")))
 
 
-def measure_longest_entry(array: pa.Array) -> int:
-    """Returns the size of the longest value in the dictionaries within `array`."""
-    if pa.types.is_dictionary(array.type):
-        return int(pc.max(pc.binary_length(array.dictionary)).as_py() or 0)
-    if pa.types.is_struct(array.type):
-        return max(map(measure_longest_entry, array.flatten()), default=0)
-    return measure_longest_entry(array.values) if hasattr(array, "values") else 0
-
-
 def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Iterator[Section]:
     from pyarrow.parquet import ParquetFile
 
-    def open_file(metadata: object = None, dictionary_paths: list[str] | None = None) -> ParquetFile:
+    def open_file(metadata: object = None) -> ParquetFile:
         # The default unit, nanoseconds, would silently overflow after the year 2262.
         return ParquetFile(
             pa.OSFile(os.fsencode(path)),
             metadata=metadata,
-            read_dictionary=dictionary_paths,
             buffer_size=1 << 20,
             pre_buffer=False,
             coerce_int96_timestamp_unit="ms",
@@ -271,25 +246,18 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
             yield path, iter([encode_error_frame(path, kind, names + range_names)]), 0
             return
     columns = dataclasses.replace(columns, unread=tuple(name for name in columns.unread if name in names))
-    # pyarrow cannot select a column whose name is not unique.
-    sampled_names = [
+    # The keys of a map are not in the schema, and one of them may hold the expire times.
+    expire_name = "" if columns.expire_time else requested.expire_time or ""
+    map_names = [
         name
         for name in columns.unread
-        if (may_have_fields(casts.get(name, types[name])) or may_be_time(types[name]))
-        and names.count(name) == 1
+        if pa.types.is_map(types[name]) and expire_name.lower().startswith(f"{name.lower()}.")
     ]
-    # The keys of a map are not in the schema, and one of them may hold the expire times.
-    map_names = [name for name in sampled_names if pa.types.is_map(types[name]) and not columns.expire_time]
-    expire_name = (requested.expire_time or "").lower()
-    read_map_names = [name for name in map_names if expire_name.startswith(f"{name.lower()}.")]
-    # The samples of these maps report their keys as the unread columns.
-    unread_map_names = set(map_names) - set(read_map_names)
-    columns = dataclasses.replace(
-        columns, unread=tuple(name for name in columns.unread if name not in unread_map_names)
+    stored_names = [name for name in columns.list_read_names() if name in names] + map_names
+    unread_leaves = select_leaves(
+        file.schema_arrow, columns.list_read_names() + settings.ignored_columns, settings.expire_name_pattern
     )
-    stored_names = [name for name in columns.list_read_names() if name in names] + read_map_names
-    fixed_list_names = {name for name in sampled_names if "fixed_size_list" in str(types[name])}
-    plain_metadata = remove_arrow_schema(metadata) if fixed_list_names else None
+    plain_metadata = remove_arrow_schema(metadata) if unread_leaves else metadata
     paths_by_name = dict(zip(names, column_paths, strict=True))
     leaf_paths = [f"{column.path}." for column in file.schema]
 
@@ -298,9 +266,8 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
         return [index for index, leaf_path in enumerate(leaf_paths) if leaf_path.startswith(prefixes)]
 
     stored_indices = list_leaf_indices(*stored_names)
-    sampled_indices = {name: list_leaf_indices(name) for name in sampled_names}
     dictionary_indices = list_leaf_indices(
-        *(name for name in stored_names + sampled_names if "dictionary<" in str(types[name]))
+        *(name for name in stored_names if "dictionary<" in str(types[name]))
     )
 
     def read_batches(group_index: int, row_count: int) -> Iterator[pa.RecordBatch]:
@@ -318,84 +285,45 @@ def split_parquet_file(path: str, requested: Columns, settings: Settings) -> Ite
                     sum(get_plain_array(array).get_total_buffer_size() for array in batch.columns)
                     // len(batch),
                 )
-        return max(row_bytes, 1)
+        value_count: int = sum(group.column(index).num_values for index in unread_leaves)
+        return max(row_bytes + UNREAD_VALUE_BYTES * value_count // max(int(group.num_rows), 1), 1)
 
     def extract_column(batch: pa.RecordBatch, name: str) -> pa.Array:
         array = get_column(batch, paths_by_name[name])
         return get_plain_array(array).cast(casts[name]) if name in casts else array
 
-    def measure_repeated_bytes(group_index: int, name: str) -> int:
-        """Returns the size of the longest value in a large dictionary page, which any row comes with."""
-        dictionary_paths = [
-            chunk.path_in_schema
-            for chunk in map(metadata.row_group(group_index).column, sampled_indices[name])
-            if chunk.physical_type == "BYTE_ARRAY"
-            and chunk.total_uncompressed_size * SAMPLE_STEP_ROW_COUNT > MAX_BATCH_BYTES
-        ]
-        if not dictionary_paths:
-            return 0
-        reader = open_file(plain_metadata or metadata, dictionary_paths)
-        batch = next(reader.iter_batches(1, [group_index], [name], use_threads=False))
-        return measure_longest_entry(batch.column(0))
-
-    def read_unread_column(reader: ParquetFile, group_index: int, name: str) -> Iterator[pa.Array]:
-        group = metadata.row_group(group_index)
-        if name in fixed_list_names:
-            reader = open_file(plain_metadata)
+    def read_leaf(reader: ParquetFile, group_index: int, index: int, row_count: int) -> Iterator[pa.Array]:
         try:
-            row_bytes = max(
-                group.total_byte_size // group.num_rows, measure_repeated_bytes(group_index, name), 1
-            )
-            step = min(SAMPLE_STEP_ROW_COUNT, MAX_BATCH_BYTES // row_bytes + 1)
-            row_count = DICTIONARY_BATCH_ROW_COUNT if pa.types.is_dictionary(types[name]) else step
-            for batch in reader.iter_batches(row_count, [group_index], [name], use_threads=False):
-                array = extract_column(batch, name)
-                yield from (array.slice(start, step) for start in range(0, len(array), step))
+            for batch in reader.reader.iter_batches(row_count, [group_index], [index], use_threads=False):
+                yield batch.column(0)
         except (pa.ArrowException, OSError) as error:
-            if not any(f"{name}.".startswith(f"{ignored}.") for ignored in settings.ignored_columns):
-                raise ValueError(
-                    f'column "{name}": {error}; pass --ignore-column "{name}" if it has no expire times'
-                ) from error
-
-    def sample_row_group(
-        group_index: int, first_row: int, kind: FrameKind, has_time: pa.Array
-    ) -> Iterator[Frame]:
-        reader = open_file(metadata)
-        for name in sampled_names:
-            offset = 0
-            for array in coalesce_arrays(read_unread_column(reader, group_index, name), SAMPLE_BATCH_BYTES):
-                keys = (list(list_map_columns(name, array)) or [name]) if name in unread_map_names else []
-                yield [
-                    *encode_frame_start(path, first_row + offset, kind, keys),
-                    *[b""] * 6,
-                    *encode_samples(name, array, has_time.slice(offset, len(array))),
-                ]
-                offset += len(array)
+            name = unread_leaves[index].name
+            raise ValueError(
+                f'column "{name}": {error}; pass --ignore-column "{name}" if it has no expire times'
+            ) from error
 
     def decode_row_group(group_index: int, first_row: int) -> Iterator[Frame]:
         row_count = min(settings.chunk_row_count, MAX_BATCH_BYTES // estimate_row_bytes(group_index) + 1)
-        group_first_row, sample_kind, time_masks = first_row, FrameKind.SAMPLES, []
-        for batch in read_batches(group_index, row_count):
+        reader = open_file(plain_metadata) if unread_leaves else None
+        leaf_readers = [read_leaf(reader, group_index, index, row_count) for index in unread_leaves]
+        for batch, *leaf_arrays in zip(read_batches(group_index, row_count), *leaf_readers, strict=True):
             arrays = {name: extract_column(batch, name) for name in stored_names}
             if index_name and index_range is not None:
                 arrays[index_name] = pa.array(index_range[first_row : first_row + len(batch)], pa.int64())
             if columns.is_id_inferred and first_row == 0:
                 check_index_has_ids(columns.id, get_plain_array(arrays[columns.id]), settings)
             batch_columns = columns
-            for name in read_map_names:
-                has_int96 = any(other.startswith(f"{name}.") for other in int96_paths)
-                batch_columns = expand_map(name, requested.expire_time, batch_columns, arrays, has_int96)
-            yield encode_frame(path, first_row, batch_columns, arrays)
-            first_row += len(batch)
-            if sampled_names and batch_columns.expire_time:
-                sample_kind = FrameKind.SAMPLES_WITH_EXPIRE_COLUMN
-                time_masks.append(find_filled_rows(get_plain_array(arrays[batch_columns.expire_time])))
-            elif sampled_names:
-                time_masks.append(pa.repeat(False, len(batch)))
-        if time_masks:
-            yield from sample_row_group(
-                group_index, group_first_row, sample_kind, pa.concat_arrays(time_masks)
+            for name in map_names:
+                if (times := extract_map_times(name, arrays[name], expire_name)) is not None:
+                    has_int96 = any(other.startswith(f"{name}.") for other in int96_paths)
+                    arrays[expire_name] = times.cast(INT96_TYPE) if has_int96 else times
+                    batch_columns = dataclasses.replace(columns, expire_time=expire_name)
+            unread_arrays = zip(unread_leaves.values(), leaf_arrays, strict=True)
+            fields = encode_filled_fields(
+                unread_arrays, settings.expire_name_pattern, batch_columns.expire_time
             )
+            yield encode_frame(path, first_row, batch_columns, arrays, fields)
+            first_row += len(batch)
 
     first_row = 0
     for group_index in range(metadata.num_row_groups):
@@ -432,7 +360,7 @@ def write_sections(sections: Iterable[Section]) -> None:
         path, output, result = running.popleft()
         with exit_on_error(path):
             while frame := output.get():
-                sys.stdout.buffer.writelines([struct.pack("<16Q", *map(len, frame)), *frame])
+                sys.stdout.buffer.writelines([struct.pack("<13Q", *map(len, frame)), *frame])
                 sys.stdout.buffer.flush()
             result.result()
         dictionary_sizes.popleft()
@@ -462,8 +390,8 @@ class PandasBlocker:
 
 def main() -> None:
     sys.meta_path.insert(0, PandasBlocker())
-    id_column, vector_column, expire_column, chunk_row_count, id_flag, digit_count, *ignored = sys.argv[1:]
-    settings = Settings(int(chunk_row_count), id_flag, int(digit_count), ignored)
+    id_column, vector_column, expire_column, row_count, id_flag, digit_count, pattern, *ignored = sys.argv[1:]
+    settings = Settings(int(row_count), id_flag, int(digit_count), re.compile(pattern), ignored)
     requested = Columns(id_column, vector_column, expire_column or None)
 
     def list_sections() -> Iterator[Section]:

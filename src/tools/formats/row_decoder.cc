@@ -35,7 +35,7 @@ void RowDecoder::VisitRow(const RowFields& fields, uint64_t number, RowVisitor v
                   fields.id);
     }
     row_.vector = values_;
-    row_.unread_values = fields.unread_values;
+    row_.filled_columns = fields.filled_columns;
     row_.expire_text = fields.expire_time;
     column = nullptr;
     visit(row_);

@@ -14,7 +14,7 @@ struct RowFields {
   std::string_view expire_time;
   std::string_view vector;
   bool is_vector_text = true;  // Otherwise `vector` holds float32 values.
-  std::span<const UnreadValue> unread_values;
+  std::span<const std::string_view> filled_columns;
 };
 
 // Decodes the rows of one chunk.

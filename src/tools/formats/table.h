@@ -33,7 +33,7 @@ struct TableOptions {
   bool has_header = true;             // Without one, the names of CSV columns are their positions from 1.
   std::optional<CsvQuoting> quoting;  // If it is unset, kRfc4180 is assumed and ambiguous rows are refused.
   bool may_infer_ids = true;          // A pandas index may replace a missing `id_column`.
-  std::vector<std::string> ignored_columns;  // A failure to decode one of these is no error.
+  std::vector<std::string> ignored_columns;  // Parquet does not decode these.
 };
 
 // Limits the size of a chunk. Binary formats count rows, and text formats count both bytes and rows.
@@ -41,12 +41,6 @@ struct ChunkSize {
   size_t row_count = 1;
   size_t text_bytes = 1;
   size_t text_row_count = SIZE_MAX;
-};
-
-struct UnreadValue {
-  std::string_view column;
-  std::string_view text;  // It may have the escapes of its format.
-  uint64_t weight = 1;    // It is the number of rows that the value represents, which varies in a sample.
 };
 
 // The spans are valid only during the visit of the row.
@@ -58,11 +52,9 @@ struct TableRow {
   bool has_expire_column = false;         // It is also true if the value is null.
   // A format whose rows all have the same columns reports these names only with the first row of a chunk.
   std::span<const std::string_view> unread_columns;
-  std::span<const UnreadValue> unread_values;  // Parquet reports them only in samples.
-  std::string_view expire_text;                // It is empty for arrays.
-  // A sample adds unread columns and values to a row of an earlier chunk. It has no ID or vector, and its
-  // `expire_time_ms` is -1 if that row has any expire time.
-  bool is_sample = false;
+  // The unread columns that are not null in this row. Parquet reports only those with expire time names.
+  std::span<const std::string_view> filled_columns;
+  std::string_view expire_text;  // It is empty for arrays.
 };
 
 using RowVisitor = absl::FunctionRef<void(const TableRow&)>;

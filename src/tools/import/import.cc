@@ -76,6 +76,10 @@ ImportPlan CheckInput(const ImportOptions& options, const pb::ClusterStatus& clu
                    ? fmt::format(", and any others beyond these {}", plan.unread_columns.size())
                    : "");
   }
+  if (plan.item_count_without_time > 0) {
+    fmt::print(stderr, "note: {} of {} items have no expire time, and never expire; the first is in {}\n",
+               plan.item_count_without_time, plan.item_count, plan.first_path_without_time);
+  }
   for (const std::string& name : plan.empty_sources) fmt::print(stderr, "warning: {} has no rows\n", name);
   for (const std::filesystem::path& path : plan.skipped_files)
     fmt::print(stderr, "warning: {} is skipped, because it is no table of rows\n", path.string());

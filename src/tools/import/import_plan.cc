@@ -1,6 +1,5 @@
 #include "tools/import/import_plan.h"
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/time/clock.h>
 #include <xxhash.h>
 
@@ -17,20 +16,16 @@
 #include "protocol/time_limits.h"
 #include "tools/import/job_streams.h"
 #include "tools/import/progress_bar.h"
+#include "tools/import/repeated_ids.h"
 
 namespace snapknn::transfer {
 namespace {
-
-// Bounds the hash set of one pass of MarkSupersededRows to about 600 MB.
-constexpr uint64_t kRowsPerDeduplicationPass = 50'000'000;
 
 // A float32 typically takes 12 to 20 bytes of text.
 constexpr size_t kTextBytesPerByte = 4;
 constexpr size_t kMaxTextBytes = 16 << 20;
 // Bounds the decoded size of a chunk of short text, such as sparse vectors.
 constexpr size_t kMaxDecodedTextBytes = 8 << 20;
-
-using IdBatch = std::vector<uint64_t>;
 
 uint64_t HashRows(RowKind kind, const RowBatch& rows) {
   auto hash = static_cast<uint64_t>(kind);
@@ -59,26 +54,31 @@ formats::TableOptions SelectTableOptions(const ImportInput& input, RowKind kind,
 // Reads every chunk of a plan's sources, and appends a batch for each to the plan.
 class SourceValidator {
  public:
-  SourceValidator(ImportPlan& plan, size_t cache_bytes, size_t row_count_hint, int64_t now_ms)
-      : plan_(plan), row_count_hint_(row_count_hint), now_ms_(now_ms), free_cache_bytes_(cache_bytes) {}
+  SourceValidator(ImportPlan& plan, size_t cache_bytes, size_t row_count_hint, int64_t now_ms,
+                  bool compares_files)
+      : plan_(plan),
+        row_count_hint_(row_count_hint),
+        now_ms_(now_ms),
+        compares_files_(compares_files),
+        free_cache_bytes_(cache_bytes) {}
 
-  // Returns the IDs of each batch.
-  std::vector<IdBatch> ValidateSources(ParallelRunner& runner) {
+  // Returns the digest of each batch.
+  std::vector<ChunkDigest> ValidateSources(ParallelRunner& runner) {
     std::vector<JobStream> streams;
     for (size_t index = 0; index < plan_.sources.size(); ++index) streams.push_back(CreateStream(index));
     RunJobStreams(std::move(streams), runner);
-    std::vector<IdBatch> ids;
+    std::vector<ChunkDigest> digests;
     for (auto& [position, result] : results_) {
       plan_.batches.push_back(std::move(result.batch));
-      ids.push_back(std::move(result.ids));
+      digests.push_back(std::move(result.digest));
     }
-    return ids;
+    return digests;
   }
 
  private:
   struct ValidatedChunk {
     PlannedBatch batch;
-    IdBatch ids;
+    ChunkDigest digest;
   };
 
   JobStream CreateStream(size_t source_index) {
@@ -107,8 +107,7 @@ class SourceValidator {
     if (rows.ids.empty()) return;
     progress_bar_.AddProgress(rows.ids.size());
     batch.content_hash = HashRows(source.kind, rows);
-    batch.is_superseded.resize(rows.ids.size());
-    IdBatch ids = rows.ids;
+    ChunkDigest digest = ComputeChunkDigest(rows, compares_files_);
     const auto expired_row_count =
         std::ranges::count_if(rows.expire_times, [&](int64_t time) { return time >= 0 && time <= now_ms_; });
     if (!source.is_array) rows.vectors.shrink_to_fit();
@@ -122,44 +121,35 @@ class SourceValidator {
       batch.cached_rows = std::move(rows);
     }
     const std::pair position(batch.source_index, batch.chunk_index);
-    results_[position] = {std::move(batch), std::move(ids)};
+    results_[position] = {std::move(batch), std::move(digest)};
   }
 
   ImportPlan& plan_;
   const size_t row_count_hint_;
   const int64_t now_ms_;
+  const bool compares_files_;
   ProgressBar progress_bar_{"Checking", std::nullopt};
   Mutex mutex_;
   size_t free_cache_bytes_ ABSL_GUARDED_BY(mutex_);
   std::map<std::pair<size_t, size_t>, ValidatedChunk> results_;
 };
 
-bool AreIdsIncreasing(std::span<const IdBatch> batches) {
-  std::optional<uint64_t> previous_id;
-  for (const IdBatch& ids : batches) {
-    for (const uint64_t id : ids) {
-      if (std::exchange(previous_id, id) >= id) return false;
+// Sets the members of `batch` that depend on its superseded rows, and adds its rows to the counts of `plan`.
+void ApplyDigest(ChunkDigest digest, PlannedBatch& batch, ImportPlan& plan) {
+  const bool has_items = plan.sources[batch.source_index].kind == RowKind::kItem;
+  batch.is_superseded = std::move(digest.is_superseded);
+  batch.key = batch.content_hash;
+  for (size_t row = 0; row < batch.is_superseded.size(); ++row) {
+    if (batch.is_superseded[row]) {
+      batch.key = MixBits(batch.key + row + 1);
+      ++plan.superseded_row_count;
+      continue;
     }
+    ++batch.row_count;
+    if (has_items && digest.lacks_expire_time[row] && plan.item_count_without_time++ == 0)
+      plan.first_path_without_time = digest.path;
   }
-  return true;
-}
-
-void MarkSupersededRows(std::span<PlannedBatch> batches, std::span<const IdBatch> ids) {
-  if (AreIdsIncreasing(ids)) return;
-  uint64_t row_count = 0;
-  for (const IdBatch& batch_ids : ids) row_count += batch_ids.size();
-  const uint32_t pass_count = row_count / kRowsPerDeduplicationPass + 1;
-  for (uint32_t pass = 0; pass < pass_count; ++pass) {
-    absl::flat_hash_set<uint64_t> later_ids(row_count / pass_count);
-    for (size_t index = batches.size(); index-- > 0;) {
-      for (size_t row = ids[index].size(); row-- > 0;) {
-        const uint64_t id = ids[index][row];
-        if (GetShardIndex(id, pass_count) == pass && !later_ids.insert(id).second) {
-          batches[index].is_superseded[row] = true;
-        }
-      }
-    }
-  }
+  (has_items ? plan.item_count : plan.user_count) += batch.row_count;
 }
 
 // Returns the blob of `values` without the superseded rows.
@@ -202,8 +192,9 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
   // Without a schedule, the cluster may be a replay, whose clock is its cutoff time.
   const int64_t now_ms =
       cluster.snapshot_interval_ms() > 0 ? absl::ToUnixMillis(absl::Now()) : cutoff_time_ms;
-  const std::vector<IdBatch> ids =
-      SourceValidator(plan, cache_bytes, chunk_size.row_count, now_ms).ValidateSources(runner);
+  std::vector<ChunkDigest> digests = SourceValidator(plan, cache_bytes, chunk_size.row_count, now_ms,
+                                                     !input.may_files_conflict && !input.is_restore)
+                                         .ValidateSources(runner);
   for (size_t index = 0; index < plan.sources.size(); ++index) {
     if (!std::ranges::binary_search(plan.batches, index, {}, &PlannedBatch::source_index))
       plan.empty_sources.push_back(plan.sources[index].name);
@@ -214,24 +205,10 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
   CheckExpireTimeSummaries(plan.item_time_summaries, plan.user_time_summary, input.table.expire_column,
                            input.requires_expire_column);
 
-  MarkSupersededRows(std::span(plan.batches).first(item_batch_count), std::span(ids).first(item_batch_count));
-  MarkSupersededRows(std::span(plan.batches).subspan(item_batch_count),
-                     std::span(ids).subspan(item_batch_count));
-
-  for (PlannedBatch& batch : plan.batches) {
-    batch.key = batch.content_hash;
-    for (size_t row = 0; row < batch.is_superseded.size(); ++row) {
-      if (batch.is_superseded[row]) {
-        if (const auto& error = plan.sources[batch.source_index].repeated_id_error) throw Error(*error);
-        batch.key = MixBits(batch.key + row + 1);
-        ++plan.superseded_row_count;
-      } else {
-        ++batch.row_count;
-      }
-    }
-    (plan.sources[batch.source_index].kind == RowKind::kItem ? plan.item_count : plan.user_count) +=
-        batch.row_count;
-  }
+  MarkSupersededRows(std::span(digests).first(item_batch_count));
+  MarkSupersededRows(std::span(digests).subspan(item_batch_count));
+  for (size_t index = 0; index < digests.size(); ++index)
+    ApplyDigest(std::move(digests[index]), plan.batches[index], plan);
   return plan;
 }
 

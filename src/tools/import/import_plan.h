@@ -17,7 +17,8 @@ struct ImportInput {
   InputFiles items;
   InputFiles users;
   formats::TableOptions table;
-  bool requires_expire_column = false;  // The user has named the column, so some item must have it.
+  bool requires_expire_column = false;  // The user has named the column, so each file must have it.
+  bool may_files_conflict = false;      // Two files may have different rows for one ID.
   NameSet ignored_columns;
   bool is_restore = false;
   std::filesystem::path progress_file;  // It is no input, even if a directory or a glob includes it.
@@ -45,6 +46,8 @@ struct ImportPlan {
   std::vector<PlannedBatch> exclusion_batches;  // Only a restore has them.
   uint64_t item_count = 0;
   uint64_t user_count = 0;
+  uint64_t item_count_without_time = 0;
+  std::string first_path_without_time;
   uint64_t superseded_row_count = 0;
   uint64_t expired_row_count = 0;       // The next snapshot removes these items.
   SummariesByPath item_time_summaries;  // It has an entry for each file with items.
@@ -54,9 +57,9 @@ struct ImportPlan {
   PathList skipped_files;  // They describe a data set, and have no rows.
 };
 
-// Of several rows with one ID, the last one is kept, in the order of the files and then of the rows. Needs 8
+// Of several rows with one ID, the last one is kept, in the order of the files and then of the rows. Needs 12
 // bytes of memory per row, and keeps up to `cache_bytes` of the rows that were not read from arrays. Throws
-// Error(kInvalid) for the first invalid row.
+// Error(kInvalid) for the first invalid row, or if files conflict.
 ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache_bytes,
                       const pb::ClusterStatus& cluster, ParallelRunner& runner);
 

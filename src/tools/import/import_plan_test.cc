@@ -37,7 +37,7 @@ class ImportTest : public ::testing::Test {
  protected:
   // Every row is its own batch, unless `batch_bytes` is larger than a line.
   ImportPlan PlanItems(const std::vector<Rows>& files, size_t batch_bytes = 1, size_t cache_bytes = 0) {
-    ImportInput input;
+    ImportInput input{.may_files_conflict = true};
     for (const Rows& rows : files) input.items.vectors.push_back(WriteRows(input.items.vectors.size(), rows));
     pb::ClusterStatus cluster;
     cluster.set_dimension(1);

@@ -8,10 +8,17 @@
 #include "protocol/time_limits.h"
 #include "tools/formats/column_errors.h"
 #include "tools/formats/field_text.h"
-#include "tools/import/time_columns.h"
 
 namespace snapknn::transfer {
 namespace {
+
+// Recognizes YYYYMMDDHHMMSS from the year 2000 to 2099, which as Unix milliseconds is after the year 2600.
+bool IsCalendarNumber(int64_t number) {
+  const int64_t month = number / 100'000'000 % 100;
+  const int64_t day = number / 1'000'000 % 100;
+  return number / 1'000'000'000'000 == 20 && month >= 1 && month <= 12 && day >= 1 && day <= 31 &&
+         number / 10'000 % 100 <= 24 && number / 100 % 100 <= 59 && number % 100 <= 60;
+}
 
 class RowChecker {
  public:
@@ -77,18 +84,18 @@ RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk,
     }
   };
   chunk([&](const formats::TableRow& row) {
-    if (!row.is_sample) checker.CheckVector(row.vector);
+    checker.CheckVector(row.vector);
     time_checker.CheckRow(row);
     if (batch.path.empty()) batch.path = row.path;
     for (const std::string_view column : row.unread_columns) add_unread_column(column);
-    if (row.is_sample) return;
     const int64_t expire_time_ms = checker.ResolveExpireTime(row);
     batch.ids.push_back(row.id);
+    batch.lacks_expire_time.push_back(!row.expire_time_ms);
     batch.vectors.insert(batch.vectors.end(), row.vector.begin(), row.vector.end());
     if (source.is_array ? row.has_expire_column : source.kind == RowKind::kItem)
       batch.expire_times.push_back(expire_time_ms);
   });
-  for (const auto& [column, text] : time_checker.SummarizePartitionValues()) {
+  for (const auto& [column, value] : source.GetPartitionValues(batch.path)) {
     if (!absl::EqualsIgnoreCase(column, rules.expire_column)) add_unread_column(column);
   }
   return batch;

@@ -31,7 +31,8 @@ struct RowBatch {
   std::vector<uint64_t> ids;
   std::vector<float> vectors;
   std::vector<int64_t> expire_times;  // It is empty, or has one time per row.
-  std::string path;                   // It names the file of the rows.
+  std::vector<bool> lacks_expire_time;
+  std::string path;  // It names the file of the rows.
   ExpireTimeSummary time_summary;
   NameSet unread_columns;  // It omits the ignored columns.
 };

@@ -1,6 +1,5 @@
 #include "tools/import/row_source.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include <algorithm>
@@ -13,7 +12,6 @@
 #include "tools/formats/json_lines.h"
 #include "tools/formats/output_file.h"
 #include "tools/formats/parquet_table.h"
-#include "tools/import/backup_copies.h"
 #include "tools/import/manifest.h"
 
 namespace snapknn::transfer {
@@ -21,25 +19,14 @@ namespace {
 
 using formats::FileFormat;
 
-std::string DecodePercentEscapes(std::string text) {
-  for (size_t index = 0; index + 2 < text.size(); ++index) {
-    if (text[index] == '%' && absl::ascii_isxdigit(text[index + 1]) && absl::ascii_isxdigit(text[index + 2]))
-      text.replace(index, 3, 1, static_cast<char>(std::stoi(text.substr(index + 1, 2), nullptr, 16)));
-  }
-  return text;
-}
-
-void AddPartitions(const std::filesystem::path& path, const std::string& id_column, RowSource& source) {
+void AddPartitions(const std::filesystem::path& path, RowSource& source) {
   for (const std::filesystem::path& directory :
        {absolute(path).parent_path(), canonical(absolute(path).parent_path()),
         canonical(path).parent_path()}) {
     for (const std::string name : directory) {
       const size_t size = name.find('=');
       if (size == std::string::npos) continue;
-      const std::string column = name.substr(0, size);
-      source.partition_columns.insert(column);
-      if (!absl::EqualsIgnoreCase(column, id_column))
-        source.partition_values_by_path[path].emplace(column, DecodePercentEscapes(name.substr(size + 1)));
+      source.partition_values_by_path[path].emplace(name.substr(0, size), name.substr(size + 1));
     }
   }
 }
@@ -92,7 +79,6 @@ PathList ListDataFiles(const PathList& arguments, const formats::TableOptions& o
     (IsDescriptionFile(path, options) ? description_files : data_files).push_back(path);
   if (data_files.empty()) return paths;  // Their readers say why these files have no rows.
   for (const auto& path : data_files) CheckIsNoTemporaryFile(path, arguments);
-  CheckNoBackupCopies(arguments, data_files);
   std::ranges::move(description_files, std::back_inserter(skipped_files));
   return data_files;
 }
@@ -108,8 +94,10 @@ formats::TableOptions AdaptTableOptions(formats::TableOptions options, const Row
     if (absl::EqualsIgnoreCase(column, options.expire_column)) options.expire_column.clear();
   }
   // If the IDs are in the directory names, an index cannot hold them.
-  for (const std::string& column : source.partition_columns) {
-    if (absl::EqualsIgnoreCase(column, options.id_column)) options.may_infer_ids = false;
+  for (const auto& [path, values] : source.partition_values_by_path) {
+    for (const auto& [column, value] : values) {
+      if (absl::EqualsIgnoreCase(column, options.id_column)) options.may_infer_ids = false;
+    }
   }
   return options;
 }
@@ -126,6 +114,11 @@ bool IsExportedTimeFile(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+PartitionValues RowSource::GetPartitionValues(std::string_view path) const {
+  const auto entry = partition_values_by_path.find(path);
+  return entry == partition_values_by_path.end() ? PartitionValues() : entry->second;
+}
 
 RowSource CreateBackupSource(RowKind kind, const InputFiles& files, const formats::TableOptions& options,
                              formats::ChunkSize chunk_size) {
@@ -169,14 +162,12 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
                 GetKindName(kind), paths.size());
   }
 
-  const std::optional<Error> repeated_id_error = FindPossibleBackupCopy(files.vectors, paths);
   std::vector<RowSource> sources;
   for (size_t index = 0; index < paths.size(); ++index) {
     const FileFormat format = file_formats[index];
     RowSource& source =
         sources.emplace_back(RowSource{.kind = kind, .name = paths[index], .is_array = is_array(format)});
-    AddPartitions(paths[index], options.id_column, source);
-    source.repeated_id_error = repeated_id_error;
+    AddPartitions(paths[index], source);
     source.ignored_columns = files.ignored_columns;
     source.ignore_flag = options.flag_prefix + "ignore-column";
     if (source.is_array) {
@@ -193,7 +184,7 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
     } else {
       PathList group = {paths[index]};
       while (index + 1 < paths.size() && file_formats[index + 1] == format) group.push_back(paths[++index]);
-      for (const auto& path : group) AddPartitions(path, options.id_column, source);
+      for (const auto& path : group) AddPartitions(path, source);
       if (group.size() > 1) source.name += " to " + group.back().string();
       source.open_reader =
           std::bind_front(formats::OpenParquetTables, group, AdaptTableOptions(options, source), chunk_size);

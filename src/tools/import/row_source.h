@@ -12,7 +12,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/error.h"
 #include "tools/formats/table.h"
 #include "tools/import/input_files.h"
 
@@ -40,6 +39,8 @@ struct InputFiles {
 
 // One input file, or consecutive files that share a reader.
 struct RowSource {
+  PartitionValues GetPartitionValues(std::string_view path) const;
+
   RowKind kind = RowKind::kItem;
   std::string name;
   bool is_array = false;
@@ -47,10 +48,7 @@ struct RowSource {
   // The expire times come unchanged from an export or a backup.
   bool has_exported_times = false;
   // Spark and Hive store these columns in directory names such as day=1, and not in the files.
-  std::set<std::string> partition_columns;
-  std::map<std::string, PartitionValues, std::less<>> partition_values_by_path;  // It omits the ID column.
-  // The input may have a backup copy, so the import fails with this error if a later row repeats an ID.
-  std::optional<Error> repeated_id_error;
+  std::map<std::string, PartitionValues, std::less<>> partition_values_by_path;
   NameSet ignored_columns;  // It is InputFiles::ignored_columns.
   std::string ignore_flag;  // Errors advise it for dropping a column.
   // Every reader returns the same chunks, unless the files change.

@@ -7,28 +7,18 @@
 
 #include "tools/formats/table.h"
 #include "tools/import/row_source.h"
-#include "tools/import/time_columns.h"
 
 namespace snapknn::transfer {
 
 // The names of unread columns are collected up to this count, since JSON rows can have any number of them.
 constexpr size_t kMaxUnreadColumnCount = 1000;
 
-using FutureTimesByColumn = std::map<std::string, FutureTimeCounter, std::less<>>;
-
 // Facts about some rows, which can be judged only once all rows are read.
 struct ExpireTimeSummary {
   void MergeFrom(ExpireTimeSummary other);
 
   bool has_column = false;
-  bool has_time = false;
-  NameSet dropping_names;  // These values of --ignore-column dropped a column that resembles expire times.
-  // These unread columns hold a time in a row with an expire time, and in a row without one.
-  NameSet columns_with_time;
-  NameSet columns_without_time;
-  // These count the rows without one.
-  FutureTimesByColumn future_times;
-  FutureTimesByColumn future_partition_times;
+  NameSet dropping_names;        // These values of --ignore-column dropped a column with an expire time name.
   std::string abbreviated_time;  // It is an expire time such as 1.9e+12, which lacks digits.
   bool has_full_mantissa =
       false;  // An expire time in that notation has all digits, so the writer does not round.
@@ -52,16 +42,10 @@ class UnreadTimeChecker {
 
   // Adds `row` to the summary. Throws Error(kInvalid) if it has an expire time that would be dropped.
   void CheckRow(const formats::TableRow& row);
-  // Call this after the last row. Adds the values in the directory names to the summary, and returns them.
-  const PartitionValues& SummarizePartitionValues();
 
  private:
   bool IsUnreadExpireColumn(std::string_view column);
-  void CheckPartitionColumns();
-  void CheckPartitionValues(const formats::TableRow& row);
-  void CheckEmbeddedFields(const formats::UnreadValue& value);
-  bool IsIgnored(std::string_view column) const;
-  void SummarizeValue(const formats::UnreadValue& value, bool has_expire_time, FutureTimesByColumn& counters);
+  void CheckUnreadColumns(const formats::TableRow& row);
   void SummarizeRow(const formats::TableRow& row);
   [[noreturn]] void ThrowUnreadExpireTime(std::string_view column, std::string_view remedy = {}) const;
 
@@ -71,12 +55,9 @@ class UnreadTimeChecker {
   ExpireTimeSummary& summary_;
   NameSet checked_columns_;
   bool has_checked_partition_columns_ = false;
-  PartitionValues partition_values_;
-  uint64_t row_count_ = 0;
-  uint64_t row_count_without_time_ = 0;
 };
 
-// Throws Error(kInvalid) if the items may lose expire times. With `is_column_required`, some item must have
+// Throws Error(kInvalid) if the items may lose expire times. With `is_column_required`, each file must have
 // `expire_column`.
 void CheckExpireTimeSummaries(const SummariesByPath& item_files, const ExpireTimeSummary& users,
                               std::string_view expire_column, bool is_column_required);
