@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
+#include <set>
 #include <thread>
 
 namespace snapknn {
@@ -34,6 +35,19 @@ void ApplyLimits(const path& directory, CgroupLimits& limits) {
   apply_quota(ReadLimit(directory / "cpu.cfs_quota_us"), ReadLimit(directory / "cpu.cfs_period_us"));
 }
 
+// A hierarchy of version 1 is mounted under the names of some or all of its controllers, in any order.
+std::vector<path> FindMountPoints(const path& cgroup_root, const std::string& controller_list) {
+  if (controller_list.empty()) return {cgroup_root};
+  const std::set<std::string> controllers = absl::StrSplit(controller_list, ',');
+  std::vector<path> mount_points;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(cgroup_root, ignored)) {
+    const std::set<std::string> names = absl::StrSplit(entry.path().filename().string(), ',');
+    if (std::ranges::includes(controllers, names)) mount_points.push_back(entry.path());
+  }
+  return mount_points;
+}
+
 }  // namespace
 
 CgroupLimits ReadCgroupLimits(const path& root) {
@@ -43,9 +57,10 @@ CgroupLimits ReadCgroupLimits(const path& root) {
     // A line is ID:CONTROLLERS:PATH, where version 2 has no controllers. See cgroups(7).
     const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
     // In a container, the mount point may be the cgroup itself, and the directories of PATH are then missing.
-    path directory = root / "sys/fs/cgroup" / fields.at(1);
-    ApplyLimits(directory, limits);
-    for (const path& name : path(fields.at(2)).relative_path()) ApplyLimits(directory /= name, limits);
+    for (path& directory : FindMountPoints(root / "sys/fs/cgroup", fields.at(1))) {
+      ApplyLimits(directory, limits);
+      for (const path& name : path(fields.at(2)).relative_path()) ApplyLimits(directory /= name, limits);
+    }
   }
   return limits;
 }

@@ -43,6 +43,19 @@ TEST(SystemLimitsTest, ContainerMountsItsOwnCgroupInVersion1) {
   EXPECT_EQ(limits.core_count, 0.5);
 }
 
+TEST(SystemLimitsTest, MountPointMayNameTheControllersDifferently) {
+  for (const std::string controllers : {"cpuacct,cpu", "cpu,cpuacct", "cpuset,cpu,cpuacct"}) {
+    for (const std::string mount_point : {"cpu,cpuacct", "cpuacct,cpu", "cpu"}) {
+      const CgroupLimits limits =
+          ReadMockLimits("2:" + controllers + ":/pod", {{mount_point + "/pod/cpu.cfs_quota_us", "200000"},
+                                                        {mount_point + "/pod/cpu.cfs_period_us", "100000"},
+                                                        {"memory/pod/memory.limit_in_bytes", "1"}});
+      EXPECT_EQ(limits.core_count, 2) << controllers << " at " << mount_point;
+      EXPECT_TRUE(std::isinf(limits.memory_bytes));
+    }
+  }
+}
+
 TEST(SystemLimitsTest, NegativeQuotaMeansNoLimit) {
   const CgroupLimits limits =
       ReadMockLimits("1:cpu:/", {{"cpu/cpu.cfs_quota_us", "-1"}, {"cpu/cpu.cfs_period_us", "100000"}});
