@@ -54,9 +54,9 @@ spec:
               snapknn-metadata-1.snapknn-metadata:7381,\
               snapknn-metadata-2.snapknn-metadata:7381"
             - --advertise-host=$(POD_NAME).snapknn-metadata
-            - --listen=0.0.0.0:7379
-            - --peer-listen=0.0.0.0:7380
-            - --supervisor-listen=0.0.0.0:7381
+            - --listen=[::]:7379
+            - --peer-listen=[::]:7380
+            - --supervisor-listen=[::]:7381
             - --tls-directory=/etc/snapknn/tls
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
@@ -158,9 +158,9 @@ spec:
               snapknn-metadata-1.snapknn-metadata:7379,\
               snapknn-metadata-2.snapknn-metadata:7379"
             - --advertise-host=$(POD_NAME).snapknn-node.$(NAMESPACE).svc
-            - --listen=0.0.0.0:7001
-            - --http-listen=0.0.0.0:8001
-            - --peer-listen=0.0.0.0:9001
+            - --listen=[::]:7001
+            - --http-listen=[::]:8001
+            - --peer-listen=[::]:9001
             - --tls-directory=/etc/snapknn/tls
             - --credentials-file=/etc/snapknn/tls/credentials
           env:

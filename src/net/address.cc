@@ -37,6 +37,8 @@ std::string FormatAddress(const Address& address) {
 
 bool IsLoopbackHost(std::string_view host) {
   const auto address = ParseIpAddress(host);
+  if (address && address->is_v6() && address->to_v6().is_v4_mapped())
+    return make_address_v4(boost::asio::ip::v4_mapped, address->to_v6()).is_loopback();
   return address ? address->is_loopback() : host == "localhost";
 }
 

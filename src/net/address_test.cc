@@ -22,10 +22,10 @@ TEST(AddressTest, RejectsMalformedText) {
 }
 
 TEST(AddressTest, OnlyLoopbackListenersMayBeUnsecured) {
-  for (const char* host : {"localhost", "127.0.0.2", "::1"}) {
+  for (const char* host : {"localhost", "127.0.0.2", "::1", "::ffff:127.0.0.1"}) {
     EXPECT_NO_THROW(RequireSecureListener("--listen", {host, 1}, "--tls-directory")) << host;
   }
-  for (const char* host : {"0.0.0.0", "::", "192.0.2.1", "localhost.example"}) {
+  for (const char* host : {"0.0.0.0", "::", "192.0.2.1", "::ffff:192.0.2.1", "localhost.example"}) {
     EXPECT_THROW(RequireSecureListener("--listen", {host, 1}, "--tls-directory"), Error) << host;
     EXPECT_NO_THROW(RequireSecureListener("--listen", {host, 1}, "")) << host;
   }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/asio/ip/v6_only.hpp>
+
 #include "base/error.h"
 
 namespace snapknn::net {
@@ -15,7 +17,21 @@ tcp::acceptor BindAcceptor(const boost::asio::any_io_executor& executor, const A
   try {
     const auto endpoints = tcp::resolver(executor).resolve(address.host, std::to_string(address.port),
                                                            tcp::resolver::numeric_service);
-    return {executor, endpoints.begin()->endpoint()};
+    tcp::endpoint endpoint = endpoints.begin()->endpoint();
+    tcp::acceptor acceptor(executor);
+    // The host :: means every address of both families, whatever net.ipv6.bindv6only and ipv6.disable are.
+    if (endpoint.address() == boost::asio::ip::address_v6::any()) {
+      if (boost::system::error_code error; acceptor.open(tcp::v6(), error)) {
+        endpoint = {tcp::v4(), address.port};
+      } else {
+        acceptor.set_option(boost::asio::ip::v6_only(false));
+      }
+    }
+    if (!acceptor.is_open()) acceptor.open(endpoint.protocol());
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    acceptor.bind(endpoint);
+    acceptor.listen();
+    return acceptor;
   } catch (const boost::system::system_error& error) {
     throw Error(ErrorCode::kInvalid, "cannot listen on {}: {}", FormatAddress(address),
                 error.code().message());

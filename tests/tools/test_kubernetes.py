@@ -1,6 +1,7 @@
 """Runs the pods of deploy/kubernetes.yaml as processes, each on a loopback address of its own."""
 
 import collections
+import contextlib
 import re
 import ssl
 import subprocess
@@ -11,6 +12,8 @@ from dataclasses import dataclass
 import pytest
 import yaml
 
+from tests.fault.network import run_command
+from tests.known_issues.namespaces import run_in_namespaces
 from tests.metadata.members import create_hosts
 from tests.server.http_client import HttpClient
 from tests.support.client import wait_until
@@ -36,7 +39,7 @@ def translate_text(text, pod, pods, directory):
     fields = {"metadata.name": pod.name, "metadata.namespace": "feeds", "spec.nodeName": pod.host}
     for variable in pod.get_container()["env"]:
         text = text.replace(f"$({variable['name']})", fields[variable["valueFrom"]["fieldRef"]["fieldPath"]])
-    text = re.sub(r"\b(0\.0\.0\.0|127\.0\.0\.1):", f"{pod.host}:", text)
+    text = re.sub(r"(\[::\]|\b127\.0\.0\.1):", f"{pod.host}:", text)
     for other in pods:
         service_name = other.stateful_set["serviceName"]
         if SERVICES[service_name].get("publishNotReadyAddresses"):
@@ -174,3 +177,21 @@ def test_members_that_the_status_shows_as_live_can_be_restarted_in_turn(deployme
             deployment.start_pod(pod)
             wait_until(lambda: are_members_live(client), "every member is live")
     assert get_generation_id(members[0]) == generation_id
+
+
+@pytest.mark.parametrize("host", ["[::1]", "127.0.0.1"], ids=["ipv6", "ipv4"])
+@run_in_namespaces
+def test_listen_addresses_form_a_cluster_in_either_address_family(host, tmp_path):
+    run_command("ip", "link", "set", "lo", "up")
+    flags = {"metadata": [f"--members={host}:7381"], "node": [f"--metadata={host}:7379", "--nodes=1"]}
+    with contextlib.ExitStack() as stack:
+        for role, role_flags in flags.items():
+            arguments = Pod(role, STATEFUL_SETS[f"snapknn-{role}"]).get_container()["args"]
+            command = [BINARY, role, *role_flags, *(flag for flag in arguments if "listen=" in flag)]
+            command += [
+                "--insecure",
+                f"--advertise-host={host.strip('[]')}",
+                f"--data-directory={tmp_path / role}",
+            ]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).terminate)
+        run_snapknn("lookup", "--endpoint", f"{host}:7001", "--retry-timeout", "30s", 1)

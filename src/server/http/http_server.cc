@@ -7,6 +7,7 @@
 #include <boost/beast/http.hpp>
 
 #include "base/large_strings.h"
+#include "net/address.h"
 #include "net/socket_memory.h"
 #include "server/http/http_admission.h"
 #include "server/resp/command_arguments.h"
@@ -235,7 +236,8 @@ Task<> ServeRequests(FrontEnd& front_end, HttpClientInfo client, Stream& stream)
 Task<> ServeClient(FrontEnd& front_end, ConnectionSlot& connection, beast::tcp_stream& tcp) {
   net::LimitUnsentBytes(tcp.socket());
   tcp.socket().set_option(boost::asio::ip::tcp::no_delay(true));
-  const HttpClientInfo client{tcp.socket().local_endpoint().address().is_loopback(), connection};
+  const HttpClientInfo client{net::IsLoopbackHost(tcp.socket().local_endpoint().address().to_string()),
+                              connection};
   if (front_end.tls == nullptr) co_return co_await ServeRequests(front_end, client, tcp);
   // Beast's ssl_stream writes nothing of a body above 16 KiB that follows a header in one buffer sequence.
   boost::asio::ssl::stream<beast::tcp_stream&> stream(tcp, *front_end.tls);
