@@ -57,8 +57,13 @@ Task<pb::SearchSubjectsReply> Engine::ReadSearchSubjects(pb::SearchSubjectsReque
     CheckSearchView(request.view());
     co_await RunStateJob([&](ParallelRunner&) {
       state_lock_.AssertHeld();
-      for (const pb::SearchSubjectsRequest::Subject& subject : request.subjects())
-        *reply.add_subjects() = ReadSearchSubject(GetPrimaryShard(subject.id()), subject, published_round_);
+      size_t exclusion_bytes = 0;
+      for (const pb::SearchSubjectsRequest::Subject& subject : request.subjects()) {
+        *reply.add_subjects() = ReadSearchSubject(GetPrimaryShard(subject.id()), subject, published_round_,
+                                                  request.max_exclusion_bytes());
+        exclusion_bytes += reply.subjects().rbegin()->excluded_ids().size();
+        if (exclusion_bytes > request.max_reply_bytes()) break;
+      }
     });
   });
   co_return reply;

@@ -1,5 +1,7 @@
 #include "engine/shard_queries.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/bytes.h"
 
 namespace snapknn::engine {
@@ -29,15 +31,23 @@ pb::InspectReply InspectShard(const Shard& shard, const pb::InspectRequest& requ
 
 pb::SearchSubjectsReply::Subject ReadSearchSubject(const Shard& shard,
                                                    const pb::SearchSubjectsRequest::Subject& subject,
-                                                   uint64_t published_round) {
+                                                   uint64_t published_round, size_t max_exclusion_bytes) {
   pb::SearchSubjectsReply::Subject reply;
   if (!subject.is_item()) {
     shard.users->ReadUser(subject.id(), published_round, [&](const UserView& user) {
       if (user.state != UserState::kAbsent) reply.set_vector(shard.users->ReadVector(user));
     });
-    const ExclusionShard& exclusions = *shard.exclusions;
-    reply.mutable_excluded_ids()->assign(
-        ViewBytes(exclusions.ReadIds(exclusions.GetPublishedVersion(subject.id()))));
+    const ExclusionShard::Version version = shard.exclusions->GetPublishedVersion(subject.id());
+    const std::vector<uint64_t> candidate_ids = CopyArray<uint64_t>(subject.candidate_ids());
+    reply.set_omits_exclusions(candidate_ids.empty() &&
+                               version.id_count * sizeof(uint64_t) > max_exclusion_bytes);
+    if (reply.omits_exclusions()) return reply;
+    std::vector<uint64_t> excluded_ids = shard.exclusions->ReadIds(version);
+    if (!candidate_ids.empty()) {
+      const absl::flat_hash_set<uint64_t> candidates(candidate_ids.begin(), candidate_ids.end());
+      std::erase_if(excluded_ids, [&](uint64_t item_id) { return !candidates.contains(item_id); });
+    }
+    reply.mutable_excluded_ids()->assign(ViewBytes(excluded_ids));
   } else if (const std::optional<row_store::RowId> row = shard.items->FindPublishedRow(subject.id())) {
     reply.mutable_vector()->assign(ViewBytes(shard.items->ReadVectors({&*row, 1})));
   }

@@ -12,9 +12,10 @@ namespace snapknn::engine {
 pb::InspectReply InspectShard(const Shard& shard, const pb::InspectRequest& request, Metric metric,
                               uint64_t round);
 
-// Returns a user or an item of the newest snapshot, which `published_round` has published.
+// Returns a user or an item of the newest snapshot, which `published_round` has published. See
+// pb::SearchSubjectsRequest for `max_exclusion_bytes`.
 pb::SearchSubjectsReply::Subject ReadSearchSubject(const Shard& shard,
                                                    const pb::SearchSubjectsRequest::Subject& subject,
-                                                   uint64_t published_round);
+                                                   uint64_t published_round, size_t max_exclusion_bytes);
 
 }  // namespace snapknn::engine

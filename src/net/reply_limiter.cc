@@ -25,8 +25,8 @@ void ReplyLimiter::ServeQueuedRequests(PeerConnection& connection) {
 
     const bool is_overdue = total_queue_bytes_ > limits_.max_overdue_queue_bytes &&
                             runtime_.GetMonotonicTime() > state.queue.front().deadline;
-    const bool can_start =
-        state.reply_bytes < kMinConnectionBytes || total_reply_bytes_ < limits_.max_reply_bytes;
+    const bool can_start = total_reply_bytes_ < limits_.max_reply_bytes ||
+                           state.reply_bytes <= limits_.max_reply_bytes / connections_.size();
     if (!is_overdue && !can_start) return;
     total_queue_bytes_ -= state.queue.front().CountBytes();
     QueuedRequest request = std::move(state.queue.front());

@@ -16,7 +16,9 @@ struct ReplyLimits {
   // Returns the size of the largest possible reply, or nullopt for a method that is not limited.
   std::function<std::optional<uint64_t>(uint8_t method, std::string_view request)> estimate_reply_bytes =
       [](uint8_t, std::string_view) { return std::nullopt; };
-  // For the estimates of the running requests and the unsent replies of all connections together.
+  // For the estimates of the running requests and the unsent replies of all connections together. Above it,
+  // only a connection within its equal share starts a request. The total therefore stays below twice this
+  // limit plus one request per connection, whose size the callers bound.
   uint64_t max_reply_bytes = UINT64_MAX;
   // A request gets Error(kBusy) if it has waited longer while the queues exceed max_overdue_queue_bytes.
   Duration queue_timeout = 3s;
@@ -26,9 +28,6 @@ struct ReplyLimits {
 
 class ReplyLimiter {
  public:
-  // A connection with fewer reply bytes starts its next request even above max_reply_bytes.
-  static constexpr uint64_t kMinConnectionBytes = 64 << 10;
-
   ReplyLimiter(Runtime& runtime, const ReplyLimits& limits, const Transport::Handler& handler)
       : runtime_(runtime), limits_(limits), handler_(handler) {}
 

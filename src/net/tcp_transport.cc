@@ -10,6 +10,9 @@
 namespace snapknn::net {
 namespace {
 
+// A connection takes no further request while it has this much output, which suffices for two of its writes.
+constexpr size_t kSendWindowBytes = 512 << 10;
+
 Error CreateSizeError(std::string_view name, size_t size) {
   return {ErrorCode::kInvalid, "peer {} has {} bytes, but the limit is {}", name, size, kMaxPeerMessageBytes};
 }
@@ -48,13 +51,29 @@ Transport::CallId TcpTransport::StartCall(const Destination& destination, Channe
   ++peer->pending_call_count;
   peer->idle_time = 0s;
   calls_[call] = {peer, std::move(callback)};
-  CountSentBytes(channel, size);
-  peer->connection->SendFrame({.call_id = call,
-                               .payload_size = static_cast<uint32_t>(size),
-                               .type = FrameType::kRequest,
-                               .code = method},
-                              std::move(request));
+  if (peer->queued_requests.empty() && peer->connection->GetBufferedByteCount() < kSendWindowBytes) {
+    SendRequest(*peer->connection, call, {method, std::move(request)});
+  } else {
+    peer->queued_requests[call] = {method, std::move(request)};
+  }
   return call;
+}
+
+void TcpTransport::SendRequest(PeerConnection& connection, CallId call, Request request) {
+  const auto size = static_cast<uint32_t>(request.payload->size());
+  CountSentBytes(connection.GetChannel(), size);
+  connection.SendFrame(
+      {.call_id = call, .payload_size = size, .type = FrameType::kRequest, .code = request.method},
+      std::move(request.payload));
+}
+
+void TcpTransport::HandleEndOfTurn(PeerConnection& connection) {
+  if (!connection.IsOutgoing()) return reply_limiter_.ServeQueuedRequests(connection);
+  std::map<CallId, Request>& requests = peers_.at(&connection).queued_requests;
+  while (!requests.empty() && connection.GetBufferedByteCount() < kSendWindowBytes) {
+    const auto entry = requests.extract(requests.begin());
+    SendRequest(connection, entry.key(), std::move(entry.mapped()));
+  }
 }
 
 void TcpTransport::PrefetchAddress(const Destination& destination) {
@@ -171,7 +190,10 @@ Callback<std::string> TcpTransport::TakeCallback(CallId call) {
   if (entry == calls_.end()) return {};
   PendingCall pending = std::move(entry->second);
   calls_.erase(entry);
-  if (pending.peer != nullptr) --pending.peer->pending_call_count;
+  if (pending.peer != nullptr) {
+    --pending.peer->pending_call_count;
+    pending.peer->queued_requests.erase(call);
+  }
   return std::move(pending.callback);
 }
 

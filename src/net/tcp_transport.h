@@ -6,6 +6,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 
 #include "base/runtime.h"
 #include "net/listener.h"
@@ -54,8 +55,14 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
   size_t GetConnectionCount() const { return peers_.size(); }
 
  private:
+  struct Request {
+    uint8_t method;
+    SharedBytes payload;
+  };
   struct Peer {
     std::shared_ptr<PeerConnection> connection;
+    // These wait for room in the connection's output. Unlike that output, they are freed by CancelCall.
+    std::map<CallId, Request> queued_requests;
     size_t pending_call_count = 0;
     std::chrono::milliseconds age{0};
     std::chrono::milliseconds idle_time{0};  // Since the last call started or was pending.
@@ -67,11 +74,10 @@ class TcpTransport : public Transport, private PeerConnection::Owner {
 
   void HandleFrame(PeerConnection& connection, Frame frame) override;
   void HandleClose(PeerConnection& connection, std::string_view reason) override;
-  void HandleEndOfTurn(PeerConnection& connection) override {
-    reply_limiter_.ServeQueuedRequests(connection);
-  }
+  void HandleEndOfTurn(PeerConnection& connection) override;
   Peer& AddPeer();
   void AcceptPeer(TcpSocket socket);
+  void SendRequest(PeerConnection& connection, CallId call, Request request);
   void SendReply(PeerConnection& connection, CallId call, Result<std::string> result);
   void CountSentBytes(Channel channel, size_t payload_size);
   // Removes a pending call. Returns an empty function if there is none.

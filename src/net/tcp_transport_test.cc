@@ -98,7 +98,7 @@ TEST_P(TcpTransportTest, EchoesConcurrentCallsOfMixedSizes) {
 // Limits kDefer so that each connection runs one request at a time.
 ReplyLimits CreateReplyLimits() {
   const auto estimate_reply_bytes = [](uint8_t method, std::string_view) {
-    return method == kDefer ? std::optional(ReplyLimiter::kMinConnectionBytes) : std::nullopt;
+    return method == kDefer ? std::optional<uint64_t>(1000) : std::nullopt;
   };
   return {.estimate_reply_bytes = estimate_reply_bytes, .max_reply_bytes = 1, .queue_timeout = 0s};
 }
@@ -155,6 +155,20 @@ TEST_P(TcpTransportTest, CancelledCallHasNoCallback) {
   client->CancelCall(client->StartCall(destination, Channel::kBulk, kEcho, ShareBytes(""),
                                        [](const Result<std::string>&) { ADD_FAILURE(); }));
   EXPECT_EQ(Call(destination, kEcho, "next").GetValue(), "next");
+}
+
+TEST_P(TcpTransportTest, CancelledCallsFreeTheRequestsThatWaitForTheLink) {
+  Call(destination, kEcho, "connect");
+  // The event loop does not run, so the link transfers nothing.
+  const SharedBytes request = ShareBytes(CreatePayload(64 << 10));
+  for (size_t index = 0; index < 1000; ++index) {
+    client->CancelCall(client->StartCall(destination, Channel::kBulk, kEcho, request,
+                                         [](const Result<std::string>&) { ADD_FAILURE(); }));
+  }
+  const size_t retained_count = request.use_count() - 1;
+  EXPECT_LE(retained_count * request->size(), 1 << 20);
+  EXPECT_EQ(Call(destination, kEcho, "next").GetValue(), "next");
+  EXPECT_EQ(request_count, retained_count + 2);
 }
 
 TEST_P(TcpTransportTest, FailsPendingCallsAndReconnectsAfterARestart) {

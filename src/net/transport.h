@@ -40,7 +40,7 @@ class Transport {
   virtual CallId StartCall(const Destination& destination, Channel channel, uint8_t method,
                            SharedBytes request, Callback<std::string> callback) = 0;
 
-  // After this call the callback does not run. Ignores a completed call.
+  // After this call the callback does not run, and the request may be discarded. Ignores a completed call.
   virtual void CancelCall(CallId call) = 0;
 
   // Resolves the host name of `destination` in advance, so that a later call does not wait for the DNS

@@ -66,8 +66,8 @@ class ClusterNode : public Node {
     writes_.StartWrite(std::move(request), std::move(callback), DateOrigin(std::move(origin)));
   }
 
-  void StartLookup(const LookupRequest& request, Callback<LookupReply> callback) override {
-    lookups_.StartLookup(request, std::move(callback));
+  bool StartLookup(const LookupRequest& request, Callback<LookupReply> callback) override {
+    return lookups_.StartLookup(request, std::move(callback));
   }
 
   LookupHistogram& GetLookupHistogram() override { return lookup_histogram_; }
@@ -350,14 +350,15 @@ class ClusterNode : public Node {
       link_,
       directory_};
   WriteBatcher writes_{runtime_, options_.config, segments_, engine_, link_};
-  ListFetcher fetcher_{runtime_, environment_.transport, rpc_, engine_, link_, row_cache_, options_.config};
+  ListFetcher fetcher_{runtime_,   environment_.transport, rpc_,           engine_, link_,
+                       row_cache_, options_.config,        options_.tuning};
   LookupService lookups_{runtime_, options_.config.k, engine_, link_, fetcher_};
   LookupHistogram lookup_histogram_;
   ReadinessChecker readiness_{runtime_, link_, lookups_};
   MetadataMonitor metadata_monitor_{runtime_, environment_.metadata};
   SearchExecutor search_executor_{{runtime_, std::bind_front(&engine::Engine::SearchItems, &engine_),
                                    std::bind_front(&engine::Engine::HasOpenRound, &engine_)}};
-  SearchableCluster searchable_cluster_{runtime_, options_.config, rpc_, engine_, link_};
+  SearchableCluster searchable_cluster_{runtime_, options_.config, options_.tuning, rpc_, engine_, link_};
   SearchService searches_{runtime_, options_.config, options_.tuning.client_buffer_bytes / 8,
                           searchable_cluster_};
 };

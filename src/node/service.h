@@ -113,9 +113,10 @@ class Service {
                           RequestOrigin origin = {}) = 0;
 
   // Small lookups of one mode other than kExactSnapshot get non-decreasing snapshots in the order of these
-  // calls. So does a lookup of any size that starts after another has completed. They also get at least the
-  // snapshot of any record that this node has returned.
-  virtual void StartLookup(const LookupRequest& request, Callback<LookupReply> callback) = 0;
+  // calls. So does a lookup of any size that starts after another has chosen its snapshot. They also get at
+  // least the snapshot of any record that this node has returned. Returns false if the lookup may choose its
+  // snapshot after this call.
+  virtual bool StartLookup(const LookupRequest& request, Callback<LookupReply> callback) = 0;
   // The front ends record their lookups here, and the node reports the counts in the cluster's status.
   virtual LookupHistogram& GetLookupHistogram() = 0;
 

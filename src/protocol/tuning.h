@@ -80,6 +80,11 @@ struct Tuning {
   uint32_t speed_test_thread_count = 1;
   // The bytes of requests and replies that a node buffers for all of its clients.
   uint64_t client_buffer_bytes = 1 << 30;
+  // The lists of one lookup call, or the exclusions of one search, have this size divided by the node count.
+  // So this bounds what all nodes together make one node hold at once.
+  uint64_t peer_read_bytes = 2 << 20;
+  // A search may use this much on any node count, so the default limit of exclusions needs only one pass.
+  uint64_t min_search_call_bytes = 32 << 10;
   // The largest reply to a KNN.EXPORT without a cursor.
   uint64_t max_export_reply_bytes = UINT64_MAX;
   IndexTuning index;

@@ -16,9 +16,10 @@ class FakeService : public node::Service {
     origins.push_back(std::move(origin));
     writes.push_back(std::move(callback));
   }
-  void StartLookup(const node::LookupRequest& request, Callback<node::LookupReply> callback) override {
+  bool StartLookup(const node::LookupRequest& request, Callback<node::LookupReply> callback) override {
     lookup_snapshots.push_back(request.snapshot);
     lookups.push_back(std::move(callback));
+    return chooses_snapshots_at_once;
   }
   node::LookupHistogram& GetLookupHistogram() override { return histogram; }
   void StartSearch(node::SearchRequest, Callback<node::LookupReply> callback) override {
@@ -49,6 +50,7 @@ class FakeService : public node::Service {
 
   std::string name;
   ClusterConfig config;
+  bool chooses_snapshots_at_once = false;
   node::LookupHistogram histogram;
   std::vector<Callback<uint64_t>> writes;
   std::vector<node::RequestOrigin> origins;

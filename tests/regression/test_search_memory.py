@@ -3,9 +3,13 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
+from tests.regression.test_exclusion_memory import start_cluster_with_exclusions
+from tests.regression.test_memory_capacity import SMALL_LIMIT_MB
 from tests.regression.test_round_memory import LimitedCluster
 from tests.support.client import RETRYABLE_CODES, call_with_retries, get_error_code, parse_search
+from tests.support.search import Search
 
 NODE_COUNT = 12
 USER_COUNT = 8
@@ -54,3 +58,43 @@ def test_one_search_for_a_user_with_very_many_exclusions(start_limited_cluster):
     reply = call_with_retries(lambda: connection.execute("KNN.SEARCH", "COUNT", 1, "USER", 0))
     assert list(parse_search(reply).entries[0].ids) == [1]
     assert cluster.list_processes("node")[0].read_peak_resident_bytes() <= limit_mb * 10**6
+
+
+@pytest.mark.slow
+def test_searches_on_all_nodes_with_the_most_exclusions_stay_within_the_limit(start_limited_cluster):
+    cluster, _ = start_cluster_with_exclusions(start_limited_cluster, user_count=1)
+
+    def search_user(node_index):
+        connection = cluster.connect(node_index)
+        call_with_retries(lambda: connection.execute("KNN.SEARCH", "COUNT", 1, "USER", 0))
+
+    with ThreadPoolExecutor(cluster.node_count) as executor:
+        list(executor.map(search_user, range(cluster.node_count)))
+    for node in cluster.list_processes("node"):
+        assert node.read_peak_resident_bytes() <= SMALL_LIMIT_MB * 10**6
+
+
+@pytest.mark.parametrize("metric", ["l2", "inner_product"])
+def test_searches_are_exact_if_their_exclusions_exceed_the_budget_of_a_call(start_limited_cluster, metric):
+    """On four nodes, a call carries up to 65,536 exclusions."""
+    item_count = 120_000
+    cluster, client = start_limited_cluster(
+        500, node_count=4, dimension=1, metric=metric, exclusion_limit=item_count
+    )
+    # The results are in the order of the IDs, and pages end among equal scores.
+    item_ids = np.arange(item_count)
+    client.upsert_items(item_ids, (item_ids // 7.0).reshape(-1, 1))
+    exclusions = [item_ids[item_ids % 300 != 0], item_ids[:9], item_ids, item_ids[5:], item_ids[:70_000]]
+    client.upsert_users(range(len(exclusions)), np.full((len(exclusions), 1), -1.0))
+    for user_id, ids in enumerate(exclusions):
+        client.exclude_items(np.full(len(ids), user_id), ids)
+    client.take_snapshot()
+    searches = [
+        Search(user_id=user_id, count=count, excluded_ids=item_ids[1:end])
+        for user_id in range(len(exclusions))
+        for count, end in ((1, 2), (1000, 2), (50, 90_000))
+    ]
+    replies = cluster.connect().execute_pipeline([search.build_command() for search in searches])
+    for search, reply in zip(searches, replies, strict=True):
+        expected = np.setdiff1d(item_ids, np.union1d(exclusions[search.user_id], search.excluded_ids))
+        assert list(parse_search(reply).entries[0].ids) == expected[: search.count].tolist()

@@ -84,6 +84,8 @@ Tuning DrawTuning(Random& random) {
                   .max_turnover = 0.5,
                   .migrated_rows_per_thread = tuning.searches_per_round,
                   .min_queries_per_sphere = 4};
+  tuning.peer_read_bytes = tuning.round_buffer_bytes / 20;
+  tuning.min_search_call_bytes = 16;
   tuning.speed_test_hash_count = 1;
   tuning.max_checkpoint_age = random.DrawOneOf({3, 8, 24});
   lower_value(tuning.max_unpacked_segment_count, {16, 48});

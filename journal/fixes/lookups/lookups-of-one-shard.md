@@ -1,4 +1,4 @@
-# Lookups of one shard through many nodes exceed the memory limit (open)
+# Lookups of one shard through many nodes exceed the memory limit
 
 **Found by** a model tester of lookups.
 
@@ -15,6 +15,6 @@
 **Cause**, by the code. `ReplyLimiter::ServeQueuedRequests` starts a request of any size if its connection holds less than `kMinConnectionBytes`, and `kMaxBatchSize` counts lists instead of bytes.
 So 31 peers each run a batch of 4.2 MB, which the capacity omits.
 
-**Why it is open.** It was found too late for a tested fix, and none was attempted. A limit on the bytes of a batch would reduce the excess.
+**Fix.** Batches have a [byte budget](../../design/peer-read-budgets.md).
 
-**Test.** `tests/known_issues/test_lookups_of_one_shard.py` is an expected failure. A node reached 144 MB in it.
+**Test.** A node reached 144 MB in `tests/regression/test_lookups_of_one_shard.py` without the fix.

@@ -26,6 +26,6 @@ a slow link only once it delays a round.
 **A wrong guess.** The first version never sent a skipped hedge, on the assumption that only a faulty peer has such a backlog. A model tester showed that a burst gives healthy peers one too: lookups
 then waited up to 10 s for the slow link, instead of 0.3 s. Skipped hedges are now tried again every 100 ms. `test_hedges_are_sent_once_the_other_copy_catches_up` times out without that.
 
-**Open.** At 1 Mbit/s or less, the batches time out and leave the count, but their requests stay in the connection's `OutputQueue`. The same tester measured a growth of 0.4 MB/s, a third of that without the fix.
-Removing unsent frames in `CancelCall` should end it, and was not attempted. `tests/known_issues/test_lookups_over_a_very_slow_link.py` has that workload, but has not been seen to fail: it passed runs of 120 and 300 s.
-The tester's case, which had reached 139 MB, peaked at 87 MB in one run after the hedges were retried. The cause is still in the code, so the bug counts as open.
+**Slower links.** At 1 Mbit/s or less, the batches timed out and left the count, but their requests stayed in the connection's `OutputQueue`. The same tester measured a growth of 0.4 MB/s, a third of that without the fix.
+`CancelCall` now frees the requests beyond a [send window](../../design/peer-read-budgets.md). A cluster test with that workload never failed in runs of 120 and 300 s, so
+`CancelledCallsFreeTheRequestsThatWaitForTheLink` replaces it.

@@ -1,4 +1,4 @@
-# Very large sets of exclusions exceed the memory limit (partly open)
+# Very large sets of exclusions exceed the memory limit
 
 **Found by** a model tester of the feed commands (rounds), and in the review of [an earlier fix](copies-of-exclusions.md) (searches). Both cases use 16 nodes of 100 MB and the largest `--exclusion-limit`, 1,048,576.
 Both grow with the node count times that limit. One set at the default limit has 32 KB.
@@ -16,16 +16,18 @@ A set could already arrive in several batches, so no message changes.
 
 **Cost.** A member reads the exclusions at least twice, and the queries once per pass. It was not timed.
 
-## Searches: open
+## Searches
 
-**Symptom.** If every node gets `KNN.SEARCH USER` for one such user at once, the first node reaches 497 MB (`tests/known_issues/test_large_exclusion_sets.py`).
+**Symptom.** If every node gets `KNN.SEARCH USER` for one such user at once, the first node reaches 497 MB (`tests/regression/test_search_memory.py`).
 
 **Cause**, by the code. The user's primary copies the set for each caller, and all callers visit the nodes in the same order. No node bounds those bytes.
 
-| Option, not built | Why not |
+| Option | Objection at first |
 |---|---|
 | The receiver grants the bytes before they are sent | It changes the protocol |
 | `rpc::ServeWithinBudget` | It refuses a request only once that is in memory |
 | Each caller visits the nodes in another order | The primary still copies the set for all callers, and callers queue at any slow node |
 | The caller keeps the set, and filters pages of results | A user excludes its nearest items, so one search may need hundreds of pages, and a new snapshot would restart it |
 | Refuse the setting | It lowers a limit |
+
+**Fix.** Filtering pages of results was [built and measured](../../design/peer-read-budgets.md) after all, with the set on the primary.

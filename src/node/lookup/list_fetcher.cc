@@ -60,7 +60,7 @@ std::string MergeReplies(std::span<const ListQuery> queries, std::string_view re
 
 ListFetcher::ListFetcher(Runtime& runtime, net::Transport& transport, rpc::Rpc& rpc, engine::Engine& engine,
                          const CoordinatorLink& link, const row_store::RowCache& row_cache,
-                         const ClusterConfig& config)
+                         const ClusterConfig& config, const Tuning& tuning)
     : runtime_(runtime),
       transport_(transport),
       engine_(engine),
@@ -68,7 +68,8 @@ ListFetcher::ListFetcher(Runtime& runtime, net::Transport& transport, rpc::Rpc& 
       row_cache_(row_cache),
       metric_(config.space.metric),
       k_(config.k),
-      failure_timeout_(config.failure_timeout) {
+      failure_timeout_(config.failure_timeout),
+      peer_read_bytes_(tuning.peer_read_bytes) {
   rpc.ServeWithCallback(rpc::Method::kLookup, std::bind_front(&ListFetcher::ServePeer, this));
 }
 
@@ -183,8 +184,12 @@ bool ListFetcher::HasBacklog(rpc::NodeId node) const {
 
 void ListFetcher::QueueAttempt(rpc::NodeId node, Attempt attempt) {
   std::vector<std::shared_ptr<Batch>>& batches = queued_batches_[node];
-  if (batches.empty() || batches.back()->attempts.size() == kMaxBatchSize)
+  // A node runs at least one batch of each peer at a time, whatever its own limit on replies.
+  const size_t node_count = engine_.GetTopology()->GetLiveNodes().size();
+  if (batches.empty() || batches.back()->attempts.size() == kMaxBatchSize ||
+      batches.back()->max_reply_bytes * node_count >= peer_read_bytes_)
     batches.push_back(std::make_shared<Batch>(node));
+  batches.back()->max_reply_bytes += attempt.query.GetMaxReplyBytes();
   batches.back()->attempts.push_back(std::move(attempt));
   ScheduleFlush();
 }

@@ -13,7 +13,8 @@ namespace snapknn::node {
 class ListFetcher {
  public:
   ListFetcher(Runtime& runtime, net::Transport& transport, rpc::Rpc& rpc, engine::Engine& engine,
-              const CoordinatorLink& link, const row_store::RowCache& row_cache, const ClusterConfig& config);
+              const CoordinatorLink& link, const row_store::RowCache& row_cache, const ClusterConfig& config,
+              const Tuning& tuning);
 
   // request.count is at most k. Only a request for an exact snapshot can fail with kGone.
   void FetchLists(const LookupRequest& request, const pb::ReadableSnapshot& snapshot,
@@ -54,6 +55,7 @@ class ListFetcher {
   struct Batch {
     rpc::NodeId node;
     std::vector<Attempt> attempts;
+    size_t max_reply_bytes = 0;
     uint64_t number = 0;  // Batches are numbered in the order in which they are sent.
     net::Transport::CallId call = 0;
     Runtime::TimerId timer = 0;
@@ -98,6 +100,7 @@ class ListFetcher {
   const Metric metric_;
   const uint32_t k_;
   const Duration failure_timeout_;
+  const uint64_t peer_read_bytes_;
   RequestScheduler peer_scheduler_{runtime_};
   bool is_flush_scheduled_ = false;
   std::vector<QueuedLookup> queued_lookups_;

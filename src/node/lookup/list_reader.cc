@@ -29,11 +29,8 @@ void AppendListReply(std::string& reply, ListOutcome outcome, std::string_view i
 
 uint64_t EstimateListReplyBytes(std::string_view queries) {
   uint64_t byte_count = 0;
-  for (size_t index = 0; index < queries.size() / sizeof(ListQuery); ++index) {
-    const auto query = LoadValue<ListQuery>(queries, index);
-    const size_t entry_bytes = sizeof(uint64_t) + (query.with_scores ? sizeof(double) : 0);
-    byte_count += sizeof(ListOutcome) + sizeof(uint16_t) + query.count * entry_bytes;
-  }
+  for (size_t index = 0; index < queries.size() / sizeof(ListQuery); ++index)
+    byte_count += LoadValue<ListQuery>(queries, index).GetMaxReplyBytes();
   return byte_count;
 }
 

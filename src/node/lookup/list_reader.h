@@ -17,6 +17,11 @@ enum class ListOutcome : uint8_t {
 // One requested list. Also its wire format, whose reply is a ListOutcome, a uint16 entry count, the IDs and
 // the scores.
 struct [[gnu::packed]] ListQuery {
+  size_t GetMaxReplyBytes() const {
+    const size_t entry_bytes = sizeof(uint64_t) + (with_scores ? sizeof(double) : 0);
+    return sizeof(ListOutcome) + sizeof(uint16_t) + count * entry_bytes;
+  }
+
   uint64_t user_id;
   uint64_t round_number;
   uint64_t round_epoch;

@@ -26,18 +26,23 @@ bool LookupService::IsSnapshotKnown(const LookupRequest& request) const {
   return !snapshots.empty() && snapshots.rbegin()->snapshot() >= request.snapshot;
 }
 
-void LookupService::StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback) {
-  if (std::optional<Error> error = ValidateRequest(request)) return callback(*std::move(error));
-  request.IsLarge() ? slicer_.StartLookup(request, std::move(callback))
-                    : StartSmallLookup(request, std::move(callback));
+bool LookupService::StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback) {
+  if (std::optional<Error> error = ValidateRequest(request)) {
+    callback(*std::move(error));
+    return true;
+  }
+  if (!request.IsLarge()) return StartSmallLookup(request, std::move(callback));
+  slicer_.StartLookup(request, std::move(callback));
+  return false;
 }
 
-void LookupService::StartSmallLookup(const LookupRequest& request, Callback<LookupReply>&& callback) {
+bool LookupService::StartSmallLookup(const LookupRequest& request, Callback<LookupReply>&& callback) {
   const bool is_latest = request.mode == LookupRequest::Mode::kLatest;
   size_t& waiting_count = waiting_counts_[static_cast<size_t>(request.mode)];
   if (waiting_count == 0 &&
       ((!is_latest && IsSnapshotKnown(request)) || link_.IsPublicationCurrent(request.receive_time))) {
-    return AnswerRequest(request, std::move(callback));
+    AnswerRequest(request, std::move(callback));
+    return true;
   }
   ++waiting_count;
   link_.RefreshPublication(
@@ -47,6 +52,7 @@ void LookupService::StartSmallLookup(const LookupRequest& request, Callback<Look
               ResumeLookup(request, is_refreshed, std::move(callback));
             });
       });
+  return false;
 }
 
 void LookupService::ResumeLookup(const LookupRequest& request, bool is_refreshed,

@@ -12,13 +12,14 @@ class LookupService {
   LookupService(Runtime& runtime, uint32_t k, engine::Engine& engine, CoordinatorLink& link,
                 ListFetcher& fetcher);
 
-  void StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
+  // Implements Service::StartLookup.
+  bool StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
 
  private:
   std::optional<Error> ValidateRequest(const LookupRequest& request) const;
   // Returns whether the node knows of a snapshot at least as new as request.snapshot.
   bool IsSnapshotKnown(const LookupRequest& request) const;
-  void StartSmallLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
+  bool StartSmallLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
   void ResumeLookup(const LookupRequest& request, bool is_refreshed, Callback<LookupReply>&& callback);
   void AnswerRequest(const LookupRequest& request, Callback<LookupReply>&& callback);
 

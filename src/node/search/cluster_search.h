@@ -1,10 +1,14 @@
 // Answers one batch of searches from the partitions of all live nodes.
+//
+// A query carries its exclusions to every node only if they fit the byte budget of one call. A larger set
+// stays on this node or on the user's primary, and the results are read in pages and filtered against it.
 #pragma once
 
 #include <span>
 
 #include "node/service.h"
 #include "partition/region_map.h"
+#include "protocol/tuning.h"
 #include "rpc/rpc.h"
 #include "rpc/topology.h"
 
@@ -14,6 +18,7 @@ struct ClusterSearchContext {
   Runtime& runtime;
   rpc::Rpc& rpc;
   const ClusterConfig& config;
+  const Tuning& tuning;
   std::shared_ptr<const rpc::Topology> topology;
   std::map<uint64_t, partition::RegionMap> region_maps;  // The keys are plan IDs.
   pb::ReadableSnapshot snapshot;

@@ -28,8 +28,9 @@ Task<> SearchableCluster::SearchKnownSnapshot(std::span<const SearchRequest> req
   if (!engine_.GetTopology() || !GetKnownSnapshot())
     throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
   const pb::ReadableSnapshot& snapshot = *engine_.GetPublication().snapshots().rbegin();
-  co_await SearchCluster({runtime_, rpc_, config_, engine_.GetTopology(), engine_.GetRegionMaps(), snapshot},
-                         requests, replies);
+  co_await SearchCluster(
+      {runtime_, rpc_, config_, tuning_, engine_.GetTopology(), engine_.GetRegionMaps(), snapshot}, requests,
+      replies);
 }
 
 }  // namespace snapknn::node

@@ -8,9 +8,9 @@ namespace snapknn::node {
 
 class SearchableCluster : public SearchService::Cluster {
  public:
-  SearchableCluster(Runtime& runtime, const ClusterConfig& config, rpc::Rpc& rpc, engine::Engine& engine,
-                    CoordinatorLink& link)
-      : runtime_(runtime), config_(config), rpc_(rpc), engine_(engine), link_(link) {}
+  SearchableCluster(Runtime& runtime, const ClusterConfig& config, const Tuning& tuning, rpc::Rpc& rpc,
+                    engine::Engine& engine, CoordinatorLink& link)
+      : runtime_(runtime), config_(config), tuning_(tuning), rpc_(rpc), engine_(engine), link_(link) {}
 
   size_t CountLiveNodes() const override;
   std::optional<uint64_t> GetKnownSnapshot() const override;
@@ -21,6 +21,7 @@ class SearchableCluster : public SearchService::Cluster {
  private:
   Runtime& runtime_;
   const ClusterConfig config_;
+  const Tuning tuning_;
   rpc::Rpc& rpc_;
   engine::Engine& engine_;
   CoordinatorLink& link_;

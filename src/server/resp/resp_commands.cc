@@ -54,12 +54,13 @@ void RespConnection::RunGet(Arguments arguments) {
   node::LookupRequest request = ParseLookup(arguments, k, format);
   request.receive_time = input_time_;
   // A large lookup chooses its snapshot late, so a later lookup beside it could read an older one.
-  const bool runs_alone = request.IsLarge() && request.mode != node::LookupRequest::Mode::kExactSnapshot;
+  const bool is_unordered = request.IsLarge() && request.mode != node::LookupRequest::Mode::kExactSnapshot;
+  const Kind lookup_kind = is_unordered ? Kind::kLargeLookup : static_cast<Kind>(request.mode);
   const size_t reply_bytes = format.EstimateEncodedBytes(request.EstimateReplyBytes(k));
   const size_t state_bytes = EstimateLookupStateBytes(request);
   // The connection's earlier replies may free the memory that this one needs.
   const bool has_room = charge_.HasRoom(GetMessageBytes(reply_bytes, state_bytes), reply_bytes + state_bytes);
-  const Kind kind = runs_alone || !has_room ? Kind::kExclusive : static_cast<Kind>(request.mode);
+  const Kind kind = has_room ? lookup_kind : Kind::kExclusive;
   const size_t id_bytes = request.user_ids.size() * sizeof(uint64_t);
   const CommandSize size{id_bytes, reply_bytes, state_bytes - id_bytes};
   StartWithReply(kind, size, [this, format, request = std::move(request)](uint64_t number) mutable {
@@ -69,8 +70,10 @@ void RespConnection::RunGet(Arguments arguments) {
     replies_.back().user_count = request.user_ids.size();
     front_end_.running_user_count += request.user_ids.size();
     ++running_lookup_count_;
-    front_end_.service.StartLookup(
-        request, [this, number](Result<node::LookupReply> result) { CompleteLookup(number, result); });
+    const auto complete = [this, number](Result<node::LookupReply> result) {
+      CompleteLookup(number, result);
+    };
+    if (front_end_.service.StartLookup(request, complete)) RecordSnapshotChoice(number);
   });
 }
 

@@ -185,7 +185,8 @@ bool RespConnection::TryAcquireLoopTime() {
 }
 
 bool RespConnection::CanStart(Kind kind) const {
-  return replies_.empty() || (kind == running_kind_ && kind != Kind::kExclusive);
+  if (kind == Kind::kExclusive || running_kind_ == Kind::kExclusive) return replies_.empty();
+  return choosing_read_count_ == 0 || (kind == running_kind_ && kind != Kind::kLargeLookup);
 }
 
 bool RespConnection::ConsumeInput(std::string_view& input) {
@@ -242,6 +243,19 @@ uint64_t RespConnection::AddReply(size_t byte_count) {
   return first_reply_number_ + replies_.size() - 1;
 }
 
+uint64_t RespConnection::AddCommandReply(CommandSize size) {
+  const uint64_t number = AddReply(size.GetTotalBytes());
+  replies_.back().is_choosing_snapshot = running_kind_ != Kind::kWrite;
+  choosing_read_count_ += replies_.back().is_choosing_snapshot;
+  return number;
+}
+
+void RespConnection::RecordSnapshotChoice(uint64_t number) {
+  if (number < first_reply_number_) return;
+  choosing_read_count_ -= std::exchange(replies_[number - first_reply_number_].is_choosing_snapshot, false);
+  if (deferred_ && CanStart(deferred_->first)) ScheduleTurn();
+}
+
 RespConnection::Admission RespConnection::AdmitCommand(Kind kind, CommandSize size) {
   const size_t byte_count = size.GetTotalBytes();
   if (byte_count <= kGuaranteedBufferBytes) return Admission::kAdmitted;
@@ -263,7 +277,7 @@ void RespConnection::WaitForAdmission(CommandSize size, std::function<void(uint6
                            [this, size, start = std::move(start)](std::optional<Error> refusal) {
                              waiting_request_bytes_ = 0;
                              UpdateCharge();
-                             refusal ? ReplyError(*refusal) : start(AddReply(size.GetTotalBytes()));
+                             refusal ? ReplyError(*refusal) : start(AddCommandReply(size));
                              charge_.FinishRequest();
                              ScheduleTurn();
                            });
@@ -284,6 +298,7 @@ bool RespConnection::ExtendReservation(PendingReply& reply, size_t byte_count) {
 
 void RespConnection::CompleteReply(uint64_t number, absl::FunctionRef<void(RespWriter&)> write) {
   if (IsClosed()) return;
+  RecordSnapshotChoice(number);
   const size_t index = number - first_reply_number_;
   std::string& output = index == 0 ? GetOutput().GetTail() : replies_[index].bytes.emplace();
   const size_t offset = output.size();
@@ -304,6 +319,7 @@ void RespConnection::CompleteReply(uint64_t number, absl::FunctionRef<void(RespW
 
 void RespConnection::CompleteReplyInParts(uint64_t number, std::function<bool(RespWriter&)> write_part) {
   if (IsClosed()) return;
+  RecordSnapshotChoice(number);
   replies_[number - first_reply_number_].write_part = std::move(write_part);
   FlushReplies();
 }

@@ -28,11 +28,14 @@ class RespConnection : public net::Connection {
     void (RespConnection::*run)(Arguments);
   };
 
-  // Commands of one kind other than kExclusive may run together, since Service keeps them in order.
+  // A command of kExclusive runs alone. Any other starts once the earlier reads have chosen their snapshots,
+  // since a write affects only later snapshots. Service itself orders the commands of one kind, except those
+  // of kLargeLookup.
   enum class Kind : uint8_t {
     kLatestLookup,
     kMinLookup,
     kExactLookup,
+    kLargeLookup,
     kSearch,
     kChanges,
     kWrite,
@@ -55,6 +58,7 @@ class RespConnection : public net::Connection {
     std::function<bool(RespWriter&)> write_part;
     size_t refusal_count =
         0;  // If positive, the entry stands for this many commands that RefuseCommand has skipped.
+    bool is_choosing_snapshot = false;
     // Only lookups use these three.
     LookupFormat format;
     Duration receive_time;
@@ -88,6 +92,10 @@ class RespConnection : public net::Connection {
   void StartInOrder(Kind kind, Function&& start);
   // Appends a pending reply that is charged `byte_count`, and returns its number.
   uint64_t AddReply(size_t byte_count = 0);
+  // Like AddReply, for a command of running_kind_ that is about to start.
+  uint64_t AddCommandReply(CommandSize size);
+  // Lets later commands start beside the command of reply `number`. Repeated calls have no effect.
+  void RecordSnapshotChoice(uint64_t number);
   // Like StartInOrder, but also waits for buffer space, and passes the result of AddReply to `start`. Replies
   // BUSY instead if the node lacks the memory.
   template <typename Function>
@@ -197,7 +205,8 @@ class RespConnection : public net::Connection {
   size_t waiting_request_bytes_ = 0;  // Of a complete command that waits for buffer space.
   // The last reply that outgrew its reservation and got BUSY. A retry waits for that much buffer space.
   size_t refused_reply_bytes_ = 0;
-  Kind running_kind_ = Kind::kExclusive;
+  Kind running_kind_ = Kind::kExclusive;  // Of the command that started last.
+  size_t choosing_read_count_ = 0;  // The replies with is_choosing_snapshot, which are all of running_kind_.
   std::optional<std::pair<Kind, std::function<void()>>> deferred_;
 };
 
@@ -215,7 +224,7 @@ template <typename Function>
 void RespConnection::StartWithReply(Kind kind, CommandSize size, Function start) {
   StartInOrder(kind, [this, kind, size, start = std::move(start)]() mutable {
     const Admission admission = AdmitCommand(kind, size);
-    if (admission == Admission::kAdmitted) return start(AddReply(size.GetTotalBytes()));
+    if (admission == Admission::kAdmitted) return start(AddCommandReply(size));
     if (admission == Admission::kMustWait) WaitForAdmission(size, std::move(start));
   });
 }

@@ -90,14 +90,48 @@ TEST_F(RespConnectionTest, RunsWritesTogetherAndRepliesInOrder) {
   RunUntil([&] { return service.writes.size() == 2; });
   service.writes[1](uint64_t{8});
   context.poll();
-  EXPECT_TRUE(service.lookups.empty());
+  ASSERT_EQ(service.lookups.size(), 1);
   service.writes[0](Error(ErrorCode::kBusy, "full"));
-  RunUntil([&] { return !service.lookups.empty(); });
+  context.poll();
   EXPECT_EQ(service.lookups.size(), 1);
   service.lookups[0](node::LookupReply{.snapshot = 3});
   RunUntil([&] { return service.lookups.size() == 2; });
   service.lookups[1](node::LookupReply{.snapshot = 4});
   EXPECT_EQ(ReceiveAll(), "-BUSY full\r\n:8\r\n*2\r\n:3\r\n*0\r\n*2\r\n:4\r\n*0\r\n+PONG\r\n");
+}
+
+TEST_F(RespConnectionTest, OverlapsInterleavedWritesAndLookups) {
+  service.chooses_snapshots_at_once = true;
+  Send(
+      "KNN.WRITE\r\nKNN.GET USERS 1\r\nKNN.WRITE\r\nKNN.GET MINSNAPSHOT 1 USERS 1\r\nKNN.OFFSET "
+      "a\r\nKNN.WRITE\r\n");
+  RunUntil([&] { return !service.writes.empty(); });
+  context.poll();
+  ASSERT_EQ(service.writes.size(), 2);
+  ASSERT_EQ(service.lookups.size(), 2);
+  service.lookups[1](node::LookupReply{.snapshot = 4});
+  service.lookups[0](node::LookupReply{.snapshot = 3});
+  service.writes[0](uint64_t{7});
+  context.poll();
+  ASSERT_EQ(service.writes.size(), 2);  // KNN.OFFSET waits for the second write.
+  service.writes[1](uint64_t{8});
+  RunUntil([&] { return service.writes.size() == 3; });
+  service.writes[2](uint64_t{9});
+  EXPECT_EQ(ReceiveAll(), ":7\r\n*2\r\n:3\r\n*0\r\n:8\r\n*2\r\n:4\r\n*0\r\n:0\r\n:9\r\n");
+}
+
+TEST_F(RespConnectionTest, WriteWaitsOnlyUntilAnEarlierReadHasItsSnapshot) {
+  for (const std::string& read : {FormatLookup(1), FormatLookup(300), std::string("KNN.SEARCH USER 1\r\n")}) {
+    service.writes.clear();
+    service.lookups.clear();
+    Send("KNN.WRITE\r\n" + read + "KNN.WRITE\r\n");
+    RunUntil([&] { return !service.lookups.empty(); });
+    context.poll();
+    ASSERT_EQ(service.writes.size(), 1);
+    service.lookups[0](node::LookupReply{.entries = {{}}});
+    RunUntil([&] { return service.writes.size() == 2; });
+    for (const auto& complete_write : service.writes) complete_write(uint64_t{1});
+  }
 }
 
 TEST_F(RespConnectionTest, DatesAWriteByItsArrivalInTheListenBacklog) {

@@ -1,4 +1,4 @@
-"""Each peer may have one batch of lookups in progress on a node, whatever the size of its reply."""
+"""Each peer may have one batch of lookups in progress on a node, so batches shrink with the node count."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 import redis
 
-from tests.known_issues.expected_failure import check_peak_memory, expect_failure
 from tests.support.client import call_with_retries
 
 LIMIT_MB, NODE_COUNT, USER_COUNT, DIMENSION = 100, 32, 130_000, 8
@@ -17,7 +16,6 @@ def connect_to_node(endpoint):
 
 
 @pytest.mark.slow
-@expect_failure("the memory capacity omits one batch of replies per peer", is_deterministic=False)
 def test_lookups_of_one_shard_through_all_nodes_stay_within_the_limit(start_limited_cluster):
     cluster, client = start_limited_cluster(
         LIMIT_MB, ["--shard-count", 128], node_count=NODE_COUNT, dimension=DIMENSION, k=256
@@ -42,4 +40,4 @@ def test_lookups_of_one_shard_through_all_nodes_stay_within_the_limit(start_limi
     with ThreadPoolExecutor(NODE_COUNT) as pool:
         list(pool.map(send_lookups, cluster.endpoints))
     for node in cluster.list_processes("node"):
-        check_peak_memory(node, LIMIT_MB)
+        assert node.read_peak_resident_bytes() <= LIMIT_MB * 10**6
