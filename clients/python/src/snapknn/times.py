@@ -83,7 +83,7 @@ def convert_expire_times(values: TimeValues, name: str, row_count: int) -> Times
 
 
 def is_calendar_number(numbers: Times | int) -> NDArray[np.bool_]:
-    """Recognizes YYYYMMDDHHMMSS from the year 2000 to 2099, as src/tools/import/time_columns.h does."""
+    """Recognizes YYYYMMDDHHMMSS from the year 2000 to 2099, as src/tools/import/row_batch.cc does."""
     matches = np.asarray(numbers // 10**12 == 20)
     if matches.any():
         for divisor, minimum, maximum in _CALENDAR_FIELDS:
