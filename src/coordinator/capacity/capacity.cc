@@ -60,6 +60,7 @@ Backlog CountAppliedRows(const ClusterState& state) {
     const uint64_t remaining_count = row_count - std::min(row_count, progress.row_count());
     applied.item_count += entry.item_count() - std::min(entry.item_count(), remaining_count);
     applied.user_count += entry.user_count() - std::min(entry.user_count(), remaining_count);
+    applied.exclusion_count += entry.exclusion_count() - std::min(entry.exclusion_count(), remaining_count);
     break;
   }
   return applied;
@@ -292,6 +293,8 @@ RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copie
   const uint64_t item_count = backlog.item_count - std::min(backlog.item_count, applied.item_count);
   totals.set_user_count(totals.user_count() + user_count);
   totals.set_item_count(std::max<uint64_t>(totals.item_count() + item_count, GetListLength(config_)));
+  totals.set_exclusion_count(totals.exclusion_count() + backlog.exclusion_count -
+                             std::min(backlog.exclusion_count, applied.exclusion_count));
   totals.set_ball_copy_count(static_cast<uint64_t>(totals.user_count() * ball_copies));
   return EstimateRowBytes(config_, future);
 }
@@ -687,6 +690,33 @@ std::string Capacity::DescribeBlockedReclamation() const {
   return "";
 }
 
+pb::RowCosts Capacity::ComputeRowCosts(Backlog backlog) const {
+  // Below this many items, further ones would cost nothing.
+  if (state_.head.totals().item_count() + backlog.item_count < GetListLength(config_))
+    backlog.item_count = GetListLength(config_);
+  const RowBytes rows = EstimateFutureBytes(backlog);
+  const auto compute_cost = [&](uint64_t Backlog::* count) {
+    Backlog larger_backlog = backlog;
+    ++(larger_backlog.*count);
+    const RowBytes more_rows = EstimateFutureBytes(larger_backlog);
+    pb::RowCosts::Cost cost;
+    cost.set_memory_bytes(more_rows.required_memory - rows.required_memory);
+    cost.set_segment_bytes(GetCopyCount() * (EstimatePeakSegmentBytes(more_rows, resources_.disk_count) -
+                                             EstimatePeakSegmentBytes(rows, resources_.disk_count)));
+    cost.set_spillable_bytes(more_rows.GetPeakSpillableBytes() - rows.GetPeakSpillableBytes());
+    return cost;
+  };
+  pb::RowCosts costs;
+  *costs.mutable_user() = compute_cost(&Backlog::user_count);
+  *costs.mutable_item() = compute_cost(&Backlog::item_count);
+  *costs.mutable_exclusion() = compute_cost(&Backlog::exclusion_count);
+  costs.set_cache_headroom_bytes(static_cast<uint64_t>(
+      std::max(0.0, resources_.usable_memory_bytes - rows.required_memory - rows.GetPeakSpillableBytes())));
+  costs.set_compacted_disk_headroom_bytes(static_cast<int64_t>(
+      kUsableDiskFraction * resources_.disk_bytes - EstimateFuturePeakDiskBytes(resources_, backlog)));
+  return costs;
+}
+
 void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const {
   if (resources_.node_count == 0) return;
   const Demand memory = GetMemoryDemand(resources_, backlog);
@@ -695,6 +725,7 @@ void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& statu
   const Demand disk = GetDiskDemand(resources_, backlog);
   status.set_disk_headroom_bytes(static_cast<int64_t>(disk.available_bytes - disk.needed_bytes));
   status.set_disk_capacity_used(disk.needed_bytes / disk.available_bytes);
+  *status.mutable_row_costs() = ComputeRowCosts(backlog);
   const std::string shortage =
       last_shortage_.empty() ? DescribeShortage(resources_, backlog) : last_shortage_;
   if (!shortage.empty()) status.add_problems("the cluster is full, and has " + shortage);

@@ -207,6 +207,7 @@ class Capacity {
 
   // Names the resource that has no room for `backlog`, and the remedy. The result is empty if all have room.
   std::string DescribeShortage(const Resources& resources, const Backlog& backlog) const;
+  pb::RowCosts ComputeRowCosts(Backlog backlog) const;
   // Returns why a compaction that is due frees no space, or an empty string.
   std::string DescribeBlockedReclamation() const;
 

@@ -4,6 +4,7 @@
 
 #include "coordinator/placement/placement.h"
 #include "partition/planner.h"
+#include "protocol/headroom.h"
 
 namespace snapknn::coordinator::capacity_test {
 namespace {
@@ -555,6 +556,31 @@ TEST_F(CapacityTest, UsersNeedDiskSpaceForTheirFutureLists) {
   RecordAndDescribe();
   EXPECT_NO_THROW(capacity_.RequireHeadroom({.item_count = 50'000}));
   EXPECT_THAT([&] { capacity_.RequireHeadroom({.user_count = 50'000}); },
+              ThrowsMessage<Error>(HasSubstr("disk space")));
+}
+
+TEST_F(CapacityTest, RowCostsOfTheStatusPredictTheAdmission) {
+  // These disks are full before rows spill, after rows spill, and after the memory.
+  for (const uint64_t disk_megabytes : {500, 6000, 1'000'000}) {
+    CreateCluster(4, 1000 * kMegabyte, disk_megabytes * kMegabyte);
+    StoreRows(10'000, 1000);
+    const pb::ClusterStatus status = RecordAndDescribe();
+    uint64_t count = 1000;
+    while (DescribeMissingHeadroom(status, {count, 5 * count, 500 * count}).empty()) count += count / 200;
+    const auto admit_rows = [&](uint64_t user_count) {
+      capacity_.RequireHeadroom(
+          {.item_count = 5 * user_count, .user_count = user_count, .exclusion_count = 500 * user_count});
+    };
+    EXPECT_NO_THROW(admit_rows(count - count / 100));
+    EXPECT_THROW(admit_rows(count + count / 100), Error);
+  }
+}
+
+TEST_F(CapacityTest, UnprocessedExclusionsNeedDiskSpace) {
+  SetDiskLimits({100, 100, 100, 100});
+  RecordAndDescribe();
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.exclusion_count = 5'000'000}));
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.exclusion_count = 10'000'000}); },
               ThrowsMessage<Error>(HasSubstr("disk space")));
 }
 

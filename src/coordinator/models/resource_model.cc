@@ -72,12 +72,15 @@ double EstimatePeakScratchBytes(const RowBytes& rows, double usable_memory_bytes
   return std::max(0.0, rows.spillable_memory + rows.spillable_growth - cache_bytes);
 }
 
+double EstimatePeakSegmentBytes(const RowBytes& rows, size_t node_count) {
+  return (1 + GetCompactionStepFraction(node_count)) * (rows.checkpoints + rows.stored_growth) +
+         kMinGarbageFraction * rows.checkpoints + rows.change_records;
+}
+
 double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, size_t node_count,
                              double copy_count) {
-  const double segment_bytes =
-      (1 + GetCompactionStepFraction(node_count)) * (rows.checkpoints + rows.stored_growth) +
-      kMinGarbageFraction * rows.checkpoints + rows.change_records;
-  return segment_bytes * copy_count + EstimatePeakScratchBytes(rows, usable_memory_bytes);
+  return EstimatePeakSegmentBytes(rows, node_count) * copy_count +
+         EstimatePeakScratchBytes(rows, usable_memory_bytes);
 }
 
 }  // namespace snapknn::coordinator

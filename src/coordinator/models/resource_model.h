@@ -19,6 +19,8 @@ constexpr double kDiskBlockBytes = 4096;
 
 // The sizes of all rows of a cluster.
 struct RowBytes {
+  double GetPeakSpillableBytes() const { return spillable_memory + spillable_growth; }
+
   double required_memory = 0;
   double spillable_memory = 0;
   double checkpoints = 0;  // The size of one copy.
@@ -45,7 +47,9 @@ double GetCompactionStepFraction(size_t node_count);
 // `usable_memory_bytes` that is not required.
 double EstimatePeakScratchBytes(const RowBytes& rows, double usable_memory_bytes);
 
-// Returns the disk space that `rows` take during a compaction that follows the largest rounds.
+// Returns the size of one copy of all segments during a compaction that follows the largest rounds.
+double EstimatePeakSegmentBytes(const RowBytes& rows, size_t node_count);
+// Returns the size of all copies of those, and of the scratch files.
 double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, size_t node_count,
                              double copy_count);
 

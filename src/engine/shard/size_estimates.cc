@@ -27,6 +27,13 @@ double EstimateCheckpointBytes(const ClusterConfig& config, const pb::Head& head
          CountSearchedUsers(head) * list_bytes + totals.exclusion_count() * sizeof(uint64_t);
 }
 
+uint32_t GetMinEntryAllowance(const ClusterConfig& config) {
+  constexpr uint32_t kMinReserve = 16;
+  const uint32_t list_length = GetListLength(config);
+  // The second term keeps a large --reserve while a snapshot replaces the first k entries of every list.
+  return std::max(2 * config.k + std::min(list_length, config.k + kMinReserve), list_length + config.k);
+}
+
 // journal/fixes/disk/full-disks-stop-snapshots.md derives these bounds.
 ListGrowth ComputeMaxListGrowth(const ClusterConfig& config) {
   const ListPolicy policy{config.k, GetListLength(config)};

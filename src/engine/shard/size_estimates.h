@@ -9,6 +9,12 @@ namespace snapknn::engine {
 // Estimates the size of one checkpoint of every shard.
 double EstimateCheckpointBytes(const ClusterConfig& config, const pb::Head& head);
 
+// Returns the mean entries per user that every shard may store, over both readable snapshots and the current
+// lists.
+uint32_t GetMinEntryAllowance(const ClusterConfig& config);
+// Every round may write this many bytes of list edits per user of a shard.
+constexpr uint32_t kMinDeltaQuotaBytes = 128;
+
 // The most that the list of one user can add to the bytes of a checkpoint, whatever the items are.
 struct ListGrowth {
   double stored_bytes;     // In the compacted segments, and in the deltas of one more round.
