@@ -18,7 +18,6 @@ constexpr Duration kMaxWorkDuration = 1s;
 constexpr size_t kMaxCandidateCount = 2;
 // It also includes this many random nodes that the current step waits for, and as many that it does not.
 constexpr size_t kSampleSize = 3;
-constexpr int kMinTestCount = 2;
 constexpr Duration kHeartbeatReadTime = 5ms;
 // The nodes of one set of tests check about this many links together, and each at least kSampleSize.
 constexpr size_t kMaxLinkCount = 512;
