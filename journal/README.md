@@ -9,6 +9,7 @@
 
 - [The baseline](design/baseline.md)
 - [Measure the relatives of the storms, and what a writer sees](design/benchmark-scenarios.md)
+- [Change records as bitmaps](design/change-record-bitmaps.md)
 - [Principal components per cluster](design/cluster-rotation.md)
 - [Lists with a cold part](design/cold-lists.md)
 - [One compare-and-swap key, and leases by observation](design/coordination.md)
@@ -38,8 +39,10 @@
 - [Partitions in pages](design/partition-pages.md)
 - [Partitioning: which node an item and a ball meet on](design/partitioning.md)
 - [Checking who answers, and connecting without DNS](design/peer-identity.md)
+- [Byte budgets for reads between nodes](design/peer-read-budgets.md)
 - [The cost of a round outside the join](design/performance.md)
 - [Placement: what moves when nodes come and go](design/placement.md)
+- [One policy decides on quarantines](design/quarantine-policy.md)
 - [Readiness, and the state of the metadata members](design/readiness.md)
 - [Moving partitions: a lost node, a joining node and a replan](design/recovery.md)
 - [Removals: finding the lists that hold a removed item](design/removals.md)
@@ -54,6 +57,7 @@
 - [Run the production node in a deterministic simulation](design/simulation.md)
 - [Estimating a cluster's size](design/sizing.md)
 - [Finding a node that is alive but slow](design/slow-nodes.md)
+- [Directories that show the design](design/source-layout.md)
 - [Sparse users: resident copies or a separate group](design/sparse-users.md)
 - [Searches split by subtree](design/subtree-search.md)
 - [Importing tables](design/table-import.md)
@@ -122,6 +126,7 @@
 - [Deltas grow without snapshots](fixes/disk/deltas-without-snapshots.md)
 - [A drain beside a quarantined small disk stopped inserts](fixes/disk/drain-beside-a-small-disk.md)
 - [Full disks stopped all snapshots](fixes/disk/full-disks-stop-snapshots.md)
+- [Garbage collection discarded a plan](fixes/disk/gc-discards-plans.md)
 - [A growing cluster stopped at its one small disk](fixes/disk/growth-stops-at-a-small-disk.md)
 - [One topic filled the disks of its group](fixes/disk/one-topic-fills-scratch-disks.md)
 - [A rolling restart that raised the disk limit did not reach its last node](fixes/disk/raised-disk-limit.md)
@@ -225,7 +230,7 @@
 - [A backup lost its lease during a failover](fixes/lookups/lease-expired-during-failover.md)
 - [`snapknn lookup` exceeded the limits of one request](fixes/lookups/lookup-command-reply-limit.md)
 - [Lookups held more than their replies](fixes/lookups/lookup-memory.md)
-- [Lookups of one shard through many nodes exceed the memory limit (open)](fixes/lookups/lookups-of-one-shard.md)
+- [Lookups of one shard through many nodes exceed the memory limit](fixes/lookups/lookups-of-one-shard.md)
 - [One slow link took the other nodes above their memory limit](fixes/lookups/lookups-over-a-slow-link.md)
 - [Lookups starve the rounds and the heartbeats](fixes/lookups/lookups-starve-rounds.md)
 - [A resumed node answered its lookup backlog above the memory limit](fixes/lookups/resumed-node-lookup-backlog.md)
@@ -246,7 +251,7 @@
 - [Many threads, or one large index, exceeded the memory limit](fixes/memory/index-and-thread-memory.md)
 - [A burst of one topic exceeded the memory limit of its group](fixes/memory/items-of-one-group.md)
 - [Parsing text took several times its size](fixes/memory/json-parser-memory.md)
-- [Very large sets of exclusions exceed the memory limit (partly open)](fixes/memory/large-exclusion-sets.md)
+- [Very large sets of exclusions exceed the memory limit](fixes/memory/large-exclusion-sets.md)
 - [A small member gets no shards after the data has shrunk (open)](fixes/memory/member-keeps-lacking-memory.md)
 - [Many shards per node exceeded the memory limit](fixes/memory/memory-of-many-shards.md)
 - [One filled disk stopped all inserts](fixes/memory/one-undersized-node-stops-inserts.md)
@@ -318,11 +323,15 @@
 - [Closed connections kept waiting for a snapshot](fixes/requests/closed-connections-kept-waiting.md)
 - [A paused node ran requests whose retries were acknowledged](fixes/requests/delayed-requests.md)
 - [Idle connections took all file descriptors](fixes/requests/descriptor-exhaustion.md)
+- [A PROXY header shifted every reply by one](fixes/requests/foreign-handshake-shifts-replies.md)
 - [Three faults at the start of a connection](fixes/requests/handshake-faults.md)
 - [`KNN.ITEM` showed a part of a request](fixes/requests/inspection-of-a-split-request.md)
+- [An intermediate authority was no trust anchor](fixes/requests/intermediate-authority.md)
 - [Large requests starved each other](fixes/requests/large-request-starvation.md)
 - [Shrinking a receive buffer drops packets](fixes/requests/shrunk-receive-buffer.md)
 - [An HTTP reply was truncated despite progress](fixes/requests/slow-http-reader.md)
 - [`KNN.ITEM` and `KNN.USER` answered from an old shard](fixes/requests/stale-inspection.md)
 - [A suspended writer undid a takedown](fixes/requests/suspended-writer.md)
+- [`verify` passed on a cluster without lists](fixes/requests/verify-before-the-initial-join.md)
 - [Waiting uploads were reset, or never entered the queue](fixes/requests/waiting-uploads.md)
+- [Writes between lookups committed one at a time](fixes/requests/writes-between-lookups.md)
