@@ -5,12 +5,17 @@ SHELL := /bin/bash
 .NOTPARALLEL:
 
 JOBS ?= $(shell nproc)
-# A test cluster is about eight processes, so one pytest worker runs per four cores.
-TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 2 : $(JOBS) / 4 )))
+count_workers = $(shell echo $$(( $(JOBS) < 2 * $(1) ? 2 : $(JOBS) / $(1) )))
+# A test and its cluster use half a core on average, so one pytest worker runs per two cores.
+TEST_JOBS ?= $(call count_workers,2)
+# Slow tests, the whole fault matrix and sanitized nodes get four cores per worker.
+LARGE_TEST_JOBS ?= $(call count_workers,4)
 # These tests load the machine, so they do not run beside the fault scenarios, which bound delays.
 LOAD_TEST_DIRECTORIES := tests/regression tests/known_issues
 # Debian's interpreter, which sees Debian's Python packages.
 PYTHON := /usr/bin/python3
+# The cache holds the durations by which tests/support/scheduling.py orders the tests. All checkouts share it.
+PARALLEL_PYTEST = -m pytest --numprocesses $(TEST_JOBS) -o cache_dir=$(or $(XDG_CACHE_HOME),$(HOME)/.cache)/snapknn/pytest
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 REPORT_PREFIX := $(CURDIR)/build/sanitizer-report
 FIRST_SEED ?= 0
@@ -20,6 +25,8 @@ SANITIZED_TESTS ?= tests/integration/test_{exactness,lookups,restarts,storms}.py
   tests/tools/test_{backup,deployment,limits,operations}.py tests/server tests/metadata
 # A pytest -k expression that selects scenarios of the fault matrix. Empty: all.
 SCENARIOS ?=
+# `make check` covers the changes since the merge base with this commit.
+BASE ?= main
 RUFF ?= build/conda/bin/ruff
 WITH_CONDA := PATH="$(CURDIR)/build/conda/bin:$$PATH"
 
@@ -31,10 +38,17 @@ list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standar
 CXX_FILES = $(call list_files,'*.cc' '*.h')
 TYPED_PYTHON_FILES = $(call list_files,'*.py' ':!:tests/*' ':!:*/tests/*')
 SHELL_FILES = $(shell git grep --untracked -lE '^.!/bin/(ba)?sh')
+CHANGED_FILES = $(shell git diff --name-only --no-renames --merge-base $(BASE); git ls-files --others --exclude-standard)
+MODULE_DIRECTORIES = $(patsubst %/CMakeLists.txt,%,$(call list_files,'*/CMakeLists.txt'))
+list_modules = $(notdir $(foreach directory,$(MODULE_DIRECTORIES),$(if $(filter $(directory)/%,$(1)),$(directory))))
+CHANGED_MODULES = $(filter $(call list_modules,$(call list_files,'*_test.cc')),$(call list_modules,$(CHANGED_FILES)))
+CHANGED_PYTHON_TESTS = $(filter $(call list_files,'*/test_*.py'),$(CHANGED_FILES))
+TIDY_FILES ?= $(CXX_FILES)
 
 .PHONY: help dependencies build demo package test test-clients simulate sanitize sanitize-cluster fuzz
 .PHONY: test-regression test-slow test-debug test-planted-bugs test-faults test-etcd-upgrade
-.PHONY: lint format clean build-tools sanitizer-tools lint-tools
+.PHONY: lint format clean build-tools sanitizer-tools lint-tools client-tools check tidy test-unit
+.PHONY: build-release build-debug build-asan build-tsan build-fuzz test-asan test-tsan test-debug-simulation test-debug-cluster
 
 help: ## List the targets
 	@sed -nE 's/^([a-z-]+):.*## (.*)/\1\t\2/p' Makefile | expand -t 18
@@ -48,7 +62,7 @@ build-tools:
 sanitizer-tools: build-tools
 	@tools/install-packages sanitizer
 
-build/release/build.ninja build/debug/build.ninja: build/%/build.ninja: CMakePresets.json | build-tools
+build/release/build.ninja build/debug/build.ninja build/tidy/build.ninja: build/%/build.ninja: CMakePresets.json | build-tools
 	cmake --preset $*
 
 build/%/build.ninja: CMakePresets.json | sanitizer-tools
@@ -56,6 +70,15 @@ build/%/build.ninja: CMakePresets.json | sanitizer-tools
 
 build: build/release/build.ninja ## Build build/release/snapknn
 	cmake --build build/release --parallel $(JOBS) --target snapknn
+
+build-release build-asan build-tsan: build-%: build/%/build.ninja
+	cmake --build build/$* --parallel $(JOBS)
+
+build-debug: build/debug/build.ninja
+	cmake --build build/debug --parallel $(JOBS) --target simulate snapknn
+
+build-fuzz: build/fuzz/build.ninja
+	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
 
 demo: build ## Start a local cluster, load data, stream changes, verify the lists and stop
 	SNAPKNN_BINARY=build/release/snapknn PYTHONPATH=clients/python/src $(PYTHON) examples/demo.py
@@ -65,29 +88,42 @@ package: build ## Build a .deb and a wheel in build/
 	packaging/build-deb build/release/snapknn build
 	packaging/build-wheel build
 
-test: dependencies build ## Run the unit, simulation, integration and fault tests
-	cmake --build build/release --parallel $(JOBS)
+check: TIDY_FILES = $(CHANGED_FILES) $(patsubst %.h,%.cc,$(filter %.h,$(CHANGED_FILES)))
+check: dependencies lint build ## Lint and test the modules and Python test files that differ from BASE (default: main)
+	git --no-pager diff --stat --merge-base $(BASE)
+	cmake --build build/release --parallel $(JOBS) --target fault_shim $(CHANGED_MODULES:%=%_test)
+	for module in $(CHANGED_MODULES); do $(CTEST) --test-dir build/release --tests-regex "^$${module}_test\."; done
+	$(if $(CHANGED_PYTHON_TESTS),$(PYTHON) $(PARALLEL_PYTEST) $(CHANGED_PYTHON_TESTS))
+
+test-unit: dependencies build-release ## Run the C++ tests and the simulation
 	$(CTEST) --test-dir build/release
-	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(LOAD_TEST_DIRECTORIES:%=--ignore=%)
+
+test: dependencies test-unit ## Run the unit, simulation, integration and fault tests
+	$(PYTHON) $(PARALLEL_PYTEST) -m 'not slow' $(LOAD_TEST_DIRECTORIES:%=--ignore=%)
 
 test-regression: dependencies build ## Run the real-process tests of fixed bugs and of known issues
 	cmake --build build/release --parallel $(JOBS) --target fault_shim simulate
-	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' $(LOAD_TEST_DIRECTORIES)
+	$(PYTHON) $(PARALLEL_PYTEST) -m 'not slow' $(LOAD_TEST_DIRECTORIES)
 
 test-slow: dependencies build ## Run the tests that take minutes, many nodes or a large load
 	cmake --build build/release --parallel $(JOBS) --target fault_shim
-	$(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m slow --timeout 3600
+	$(PYTHON) -m pytest --numprocesses $(LARGE_TEST_JOBS) -m slow --timeout 3600
 
-test-clients: dependencies build ## Test with current redis-py, pyarrow, Node.js, Prometheus and a browser (needs micromamba)
+client-tools:
 	@tools/install-packages browser
 	@tools/install-conda-tools
+
+test-clients: dependencies client-tools build ## Test with current redis-py, pyarrow, Node.js, Prometheus and a browser (needs micromamba)
 	$(WITH_CONDA) npm ci --prefix examples/node --no-audit --no-fund
 	$(WITH_CONDA) python -m pytest clients/python tests/server/test_{alerts,monitoring}.py \
 	  tests/tools/test_{certificate_trust,deployment,examples,kafka_example,python_client,python_feed,tables}.py
 
-test-debug: dependencies build/debug/build.ninja ## Run the simulation and a cluster in an unoptimized build
-	cmake --build build/debug --parallel $(JOBS) --target simulate snapknn
+test-debug: test-debug-simulation test-debug-cluster ## Run the simulation and a cluster in an unoptimized build
+
+test-debug-simulation: build-debug
 	build/debug/simulate --seed $(FIRST_SEED) --count 4 --jobs $(JOBS)
+
+test-debug-cluster: dependencies build-debug
 	SNAPKNN_BINARY=build/debug/snapknn $(PYTHON) -m pytest tests/tools/test_operations.py
 
 test-planted-bugs: dependencies ## Check that the fault scenarios detect deliberately broken builds
@@ -96,7 +132,7 @@ test-planted-bugs: dependencies ## Check that the fault scenarios detect deliber
 
 test-faults: dependencies build ## Run the whole fault matrix, or those scenarios that match SCENARIOS
 	cmake --build build/release --parallel $(JOBS) --target fault_shim
-	SNAPKNN_FAULT_MATRIX=full $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) tests/fault/test_faults.py -k '$(SCENARIOS)'
+	SNAPKNN_FAULT_MATRIX=full $(PYTHON) -m pytest --numprocesses $(LARGE_TEST_JOBS) tests/fault/test_faults.py -k '$(SCENARIOS)'
 
 test-etcd-upgrade: dependencies build ## Upgrade metadata members from Debian 12's etcd to Debian 13's (downloads both)
 	tools/download-etcd bookworm
@@ -108,10 +144,12 @@ simulate: build ## Run the simulation for SEED_COUNT seeds from FIRST_SEED
 	cmake --build build/release --parallel $(JOBS) --target simulate
 	build/release/simulate --seed $(FIRST_SEED) --count $(SEED_COUNT) --jobs $(JOBS)
 
-sanitize: build/asan/build.ninja build/tsan/build.ninja ## Run the C++ tests under the sanitizers
-	cmake --build build/asan --parallel $(JOBS)
+sanitize: test-asan test-tsan ## Run the C++ tests under the sanitizers
+
+test-asan: build-asan
 	$(CTEST) --test-dir build/asan
-	cmake --build build/tsan --parallel $(JOBS)
+
+test-tsan: build-tsan
 	$(CTEST) --test-dir build/tsan --exclude-regex ^simulation  # The simulation has one thread.
 
 # A process survives a report of the thread sanitizer, so the reports go to files. test_overload_gives_busy is
@@ -121,26 +159,29 @@ sanitize-cluster: dependencies $(SANITIZERS:%=build/%/build.ninja) ## Run SANITI
 	for preset in $(SANITIZERS); do \
 	  cmake --build build/$$preset --parallel $(JOBS) --target snapknn fault_shim; \
 	  env {ASAN,UBSAN,TSAN}_OPTIONS=log_path=$(REPORT_PREFIX) SNAPKNN_BINARY=build/$$preset/snapknn SNAPKNN_IS_SANITIZED=1 \
-	    $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) -m 'not slow' -k 'not test_overload_gives_busy' $(SANITIZED_TESTS); \
+	    $(PYTHON) -m pytest --numprocesses $(LARGE_TEST_JOBS) -m 'not slow' -k 'not test_overload_gives_busy' $(SANITIZED_TESTS); \
 	done
 	! ls $(REPORT_PREFIX).* 2>/dev/null
 
-fuzz: build/fuzz/build.ninja ## Fuzz the parsers briefly, with a fixed seed
-	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
+fuzz: build-fuzz ## Fuzz the parsers briefly, with a fixed seed
 	$(CTEST) --test-dir build/fuzz --tests-regex _fuzzer
 
 lint-tools:
 	@tools/install-packages lint
 	@[[ $(RUFF) != build/conda/* ]] || tools/install-conda-tools
 
-lint: lint-tools build ## Check formatting, and run clang-tidy, ruff, mypy and shellcheck
+# Each file is its own translation unit here, which also finds the missing includes that a unity build hides.
+tidy: build/tidy/build.ninja ## Run clang-tidy on those of TIDY_FILES (default: all) that have no cached result
+	@tools/install-packages lint
+	cmake --build build/tidy --target generated_sources
+	@$(PYTHON) tools/run_clang_tidy.py --build-directory build/tidy --jobs $(JOBS) $(TIDY_FILES)
+
+lint: lint-tools tidy ## Check formatting, and run clang-tidy, ruff, mypy and shellcheck
 	@echo clang-format-19 --dry-run; clang-format-19 --dry-run --Werror $(CXX_FILES)
 	$(RUFF) format --check
 	$(RUFF) check
 	$(PYTHON) -m mypy $(TYPED_PYTHON_FILES)
 	shellcheck $(SHELL_FILES)
-	cmake --build build/release --parallel $(JOBS)
-	run-clang-tidy-19 -quiet -j $(JOBS) -p build/release '^$(CURDIR)/(src|tests|bench)/'
 
 format: lint-tools ## Format the C++ and Python sources
 	@clang-format-19 -i $(CXX_FILES)

@@ -33,6 +33,9 @@ function(add_module name)
   endif()
 endfunction()
 
+# Generates the headers that clang-tidy needs, and compiles nothing.
+add_custom_target(generated_sources)
+
 # add_proto_sources(<name>) compiles the *.proto below the current directory into the library of add_module(<name>).
 function(add_proto_sources name)
   file(GLOB_RECURSE proto_files CONFIGURE_DEPENDS *.proto)
@@ -47,6 +50,9 @@ function(add_proto_sources name)
     OUTPUT ${generated_files}
     COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory} ${proto_files}
     DEPENDS ${proto_files})
+  add_custom_target(${name}_generated_sources DEPENDS ${generated_files})
+  add_dependencies(generated_sources ${name}_generated_sources)
+  add_dependencies(snapknn_${name} ${name}_generated_sources)
   target_sources(snapknn_${name} PRIVATE ${generated_files})
   set_source_files_properties(${generated_files} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   target_include_directories(snapknn_${name} SYSTEM PUBLIC ${generated_directory})

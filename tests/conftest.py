@@ -18,6 +18,13 @@ from tests.support.processes import LONG_FAILURE_TIMEOUT  # noqa: E402
 ClusterFactory = Callable[..., Cluster]
 
 
+def pytest_configure(config: pytest.Config) -> None:
+    if config.getoption("dist", None) == "load" and config.pluginmanager.has_plugin("cacheprovider"):
+        from tests.support.scheduling import SchedulingPlugin  # A serial run needs no pytest-xdist.
+
+        config.pluginmanager.register(SchedulingPlugin())
+
+
 def _create_clusters(
     request: pytest.FixtureRequest, factory: pytest.TempPathFactory
 ) -> Iterator[ClusterFactory]:
