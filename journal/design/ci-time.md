@@ -1,0 +1,27 @@
+# The time of CI
+
+`.ci/run` took 31 to 48 minutes in seven serial stages. The target is 15 minutes on 32 cores with warm caches.
+Each figure below is from one run on a busy machine. The new schedule has not run as a whole.
+
+| Work | CPU seconds | Notes |
+|---|---|---|
+| Cold unity builds: asan, tsan, debug, fuzz | 2,807, 1,608, 702, 431 | A cached release build takes 56 |
+| clang-tidy, 570 files | 6,251 | Scanning all includes, with one cached file, takes 21 |
+| CTest: asan, tsan, release, fuzz | 6,883, 5,183, 1,107, 46 | At least 413 s on 32 cores |
+| Cluster tests of `make test`, without fault scenarios | 2,127 | Their wall times total 3,937 s |
+| Regression tests and known issues | 1,148 | Their wall times total 2,233 s |
+
+The cluster tests were expected to be the largest stage, but a test uses about half a core. The sanitized C++ tests use
+more CPU time, and `JoinTest.EqualsBruteForceInRotatedCells` has a fifth of their summed wall time.
+
+## Decision
+
+- Three phases: compilers and linters, C++ tests, and cluster tests. Each cluster suite has its own cores.
+- One pytest worker runs per two cores, longest test first. The default scheduler of pytest-xdist gives one worker
+  many consecutive tests, and the fault scenarios are consecutive.
+- A pass of clang-tidy is cached by its inputs, without the checkout's path.
+
+## What failed
+
+With seven tests on four cores, beside compilers under `SCHED_IDLE`, `ci_kill`, `ci_pause` and
+`test_member_rejoins_beside_one_that_cannot` timed out. So compilers never overlap cluster tests, even at idle priority.
