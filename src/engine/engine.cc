@@ -220,7 +220,12 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
     std::vector<PendingSegment> segments;
     co_await RunStateJob([&](ParallelRunner& runner) {
       state_lock_.AssertHeld();
-      const ListPolicy policy{config_.k, request.list_length()};
+      const auto cap_budget = [](uint32_t budget, uint32_t cap) {
+        return budget == 0 || cap == 0 ? budget + cap : std::min(budget, cap);
+      };
+      const ListPolicy policy{config_.k, request.list_length(),
+                              cap_budget(request.entry_budget(), tuning_.max_entry_budget),
+                              cap_budget(request.delta_quota_bytes(), tuning_.max_delta_quota_bytes)};
       StepContext context{*topology_, region_maps_, config_.space, policy, primaries, runner,
                           stop,       inbox_,       outbox,        reply,  buffers_};
       segments = DispatchStep(context, request, write_batches);

@@ -44,6 +44,9 @@ struct Tuning {
   // A shard's changes in one round, and its checkpoints, are split into deltas of about this size, and small
   // deltas are packed into segments of about this size.
   uint64_t delta_bytes = 32 << 20;
+  // Caps on the budgets of engine::ListPolicy, which otherwise follow the free disk space. 0 means no cap.
+  uint32_t max_entry_budget = 0;
+  uint32_t max_delta_quota_bytes = 0;
   // The bytes that the loads of shards buffer on one node. CreateTuning derives it from the memory limit.
   uint64_t load_buffer_bytes = 512 << 20;
   // The heap holds this many bytes of a round's hits, deltas and new balls. The others go to the row cache.

@@ -154,6 +154,11 @@ Scenario DrawScenario(Random& random) {
   }
   scenario.background_job_delay = random.DrawOneOf({0ms, 100ms});
   if (random.DrawBool()) scenario.tuning.load_buffer_bytes = 1;
+  if (random.DrawBool(0.4))
+    scenario.tuning.max_entry_budget = 3 * scenario.config.k + random.DrawOneOf({1, 4, 16});
+  // The quota splits a snapshot into several rounds, as searches_per_round does.
+  if (scenario.tuning.searches_per_round < Tuning().searches_per_round && random.DrawBool(0.4))
+    scenario.tuning.max_delta_quota_bytes = random.DrawOneOf({48, 96, 300});
   return scenario;
 }
 

@@ -60,7 +60,8 @@ void ExportBuckets::AddUserEdits(std::string_view section) {
   std::string reduced_edit;
   for (const char* input = section.data(); input < section.data() + section.size();) {
     const char* const start = input;
-    const UserEdit edit = UserEdit::DecodeEdit(input, config_.space.dimension);
+    std::pmr::monotonic_buffer_resource arena;
+    const UserEdit edit = UserEdit::DecodeEdit(input, config_.space.dimension, arena);
     Bucket& bucket = buckets_[GetBucketIndex(HashExportedId(edit.user_id))];
     if (request_.with_lists()) {
       AppendEdit(bucket, &Bucket::users, {{start, input}});

@@ -33,6 +33,13 @@ void ListPolicy::TrimList(NeighborList& list, HotPredicate is_hot) const {
   if (list.hot_bound >= list.ball) list.hot_bound = kUnbounded;
 }
 
+void TruncateList(NeighborList& list, size_t length) {
+  if (list.entries.size() <= length) return;
+  list.entries.resize(length);
+  list.ball = list.entries.back();
+  if (list.hot_bound >= list.ball) list.hot_bound = kUnbounded;
+}
+
 void AddHotEntries(NeighborList& list, std::span<const Neighbor> hits, uint32_t limit) {
   if (hits.size() == limit) list.hot_bound = std::min(list.hot_bound, hits.back());
   std::vector<Neighbor> entries;

@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -27,13 +28,33 @@ struct NeighborList {
 
 using HotPredicate = absl::FunctionRef<bool(uint64_t item_id)>;
 
+// The smallest delta quota that a viral burst and a window edge do not reach.
+constexpr uint32_t kMinDeltaQuotaBytes = 96;
+// Beyond its delta quota, a round writes at most this many bytes per user, apart from a written vector.
+constexpr uint32_t kMaxUnmeteredEditBytes = 49;
+
+// A group member sends this limit in place of the hits that exceed its quota. It admits no entry.
+constexpr Neighbor kResetMarker{-std::numeric_limits<double>::infinity(), 0};
+
 struct ListPolicy {
   uint32_t k;
   uint32_t target_length;  // The ordinary entries that a search fetches: k plus the reserve.
+  // Both budgets are means over the users of a shard, and 0 means no limit (journal/design/list-budgets.md).
+  uint32_t entry_budget = 0;       // Limits UserShard::CountStoredEntries after a round. It is at least 3k.
+  uint32_t delta_quota_bytes = 0;  // Limits the list edits of one round.
 
   // Above this many ordinary entries, the ball shrinks to target_length.
   uint32_t GetMaxLength() const { return target_length + (target_length - k); }
   uint32_t GetMaxHotLength() const { return k + (target_length - k) / 4; }
+  // Returns the smallest entry_budget that steady lists do not reach, and that leaves each list a reserve.
+  uint32_t GetMinEntryBudget() const {
+    return std::max(2 * k + std::min(target_length, k + 16), GetMaxLength() + k);
+  }
+  // Returns the most that a reset and the replacement of one whole list add to a delta.
+  uint32_t GetMaxEditBytes() const {
+    constexpr uint32_t kFixedBytes = 62;
+    return kFixedBytes + (sizeof(Neighbor) + sizeof(uint16_t)) * (GetMaxLength() + GetMaxHotLength());
+  }
 
   // Returns whether the first k entries, or all if there are fewer, are the user's true nearest items.
   // `List` is NeighborList or ListView.
@@ -46,6 +67,9 @@ struct ListPolicy {
   // Drops the entries beyond the bounds, and lowers the bounds of a list that is too long.
   void TrimList(NeighborList& list, HotPredicate is_hot) const;
 };
+
+// Keeps the first `length` entries, which must be positive, and lowers the ball to the last of them.
+void TruncateList(NeighborList& list, size_t length);
 
 // Merges the hot items that a search with `limit` returned. A full result may have been cut off.
 void AddHotEntries(NeighborList& list, std::span<const Neighbor> hits, uint32_t limit);

@@ -6,6 +6,13 @@
 
 namespace snapknn::engine {
 
+// Returns the link to the user's first edit after `round`, which must exist.
+inline UndoLink FindFirstEdit(const User& user, uint64_t round) {
+  UndoLink link = user.undo;
+  while (link.record->previous.round > round) link = link.record->previous;
+  return link;
+}
+
 // A user as of some round, and the way to its list: the row of `version`, less the small edits that were made
 // in that row since.
 class PastVersion {

@@ -30,6 +30,13 @@ struct Shard {
   // unless `slots` is empty or `limit` is 0.
   size_t CountSearchableSlots(std::span<const Slot> slots, size_t limit) const;
 
+  // Returns the bytes of list edits that the open round may still start.
+  size_t GetRemainingQuotaBytes(const ListPolicy& policy) const {
+    if (policy.delta_quota_bytes == 0) return SIZE_MAX;
+    const size_t quota_bytes = policy.delta_quota_bytes * users->CountPresentUsers();
+    return quota_bytes - std::min(quota_bytes, users->GetMeteredDeltaBytes());
+  }
+
   // Notes that the newest snapshot contains every committed change.
   void MarkPublished();
   // Frees the versions that no snapshot from `oldest_round` on contains, unless a checkpoint reads them.

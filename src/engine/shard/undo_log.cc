@@ -16,16 +16,23 @@ void RetiredRows::AddRows(const RetiredRows& other) {
   std::ranges::copy(other.vector_rows, std::back_inserter(vector_rows));
   std::ranges::copy(other.patch_rows, std::back_inserter(patch_rows));
   std::ranges::copy(other.list_rows, std::back_inserter(list_rows));
+  list_entry_count += other.list_entry_count;
+}
+
+void RetiredRows::AddListRow(SizedRow row) {
+  list_rows.push_back(row);
+  list_entry_count += (row.GetBytes() - kListBoundsBytes) / sizeof(Neighbor);
 }
 
 void UndoLog::RetireRows(const UserVersion& replaced, const UserVersion& next, const UserVersion& published) {
-  const auto retire_row = [&](auto row, auto rows) {
-    if (replaced.*row == next.*row || replaced.*row == UserVersion().*row) return;
-    ((replaced.*row == published.*row ? published_rows : unpublished_rows).*rows).push_back(replaced.*row);
+  const auto find_destination = [&](auto row) -> RetiredRows* {
+    if (replaced.*row == next.*row || replaced.*row == UserVersion().*row) return nullptr;
+    return replaced.*row == published.*row ? &published_rows : &unpublished_rows;
   };
-  retire_row(&UserVersion::vector_row, &RetiredRows::vector_rows);
-  retire_row(&UserVersion::patch_row, &RetiredRows::patch_rows);
-  retire_row(&UserVersion::list_row, &RetiredRows::list_rows);
+  if (auto* rows = find_destination(&UserVersion::vector_row))
+    rows->vector_rows.push_back(replaced.vector_row);
+  if (auto* rows = find_destination(&UserVersion::patch_row)) rows->patch_rows.push_back(replaced.patch_row);
+  if (auto* rows = find_destination(&UserVersion::list_row)) rows->AddListRow(replaced.list_row);
 }
 
 UndoLink UndoLog::AddRecord(UndoRecord record, std::span<const Neighbor> removed_entries,

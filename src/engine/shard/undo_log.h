@@ -31,7 +31,7 @@ struct UndoRecord;
 // so a reader follows the link only if `round` is after the round that it reads.
 struct UndoLink {
   uint64_t round = 0;
-  const UndoRecord* record = nullptr;
+  UndoRecord* record = nullptr;
 };
 
 // Describes a user before one edit. A small edit changes a resident list in its row, and its record is
@@ -51,10 +51,12 @@ struct UndoRecord {
 // The rows that edits have replaced.
 struct RetiredRows {
   void AddRows(const RetiredRows& other);
+  void AddListRow(SizedRow row);
 
   std::vector<row_store::RowId> vector_rows;
   std::vector<row_store::RowId> patch_rows;
   std::vector<SizedRow> list_rows;
+  size_t list_entry_count = 0;  // The rows of list_rows have room for this many entries.
 };
 
 // Holds the undo records of one round.
@@ -69,6 +71,8 @@ struct UndoLog {
 
   uint64_t round;
   size_t record_count = 0;
+  size_t displaced_entry_count = 0;  // At most this many entries have left the first k of their lists.
+  bool has_truncated_rows = false;   // UserShard::TruncateRetiredLists has processed published_rows.
   std::pmr::monotonic_buffer_resource records;
   RetiredRows published_rows;    // A published snapshot may contain these rows.
   RetiredRows unpublished_rows;  // Only an abort of the round needs these rows.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <numeric>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -17,9 +19,48 @@ constexpr size_t kBoundsBytes = 2 * sizeof(Neighbor);
 struct [[gnu::packed]] EditHeader {
   uint64_t user_id;
   uint8_t flags;
-  uint16_t removed_count;
+  uint16_t removed_count;  // A run of indices counts as its two values.
   uint16_t added_count;
 };
+
+// Writes a run of three or more consecutive indices as its last and its first one, which is the only
+// descending pair. Returns the number of written values.
+uint16_t AppendIndices(std::string& delta, std::string_view indices) {
+  const size_t old_size = delta.size();
+  const size_t count = indices.size() / sizeof(uint16_t);
+  const auto get_index = [&](size_t rank) { return LoadValue<uint16_t>(indices, rank); };
+  for (size_t first = 0, end = 0; first < count; first = end) {
+    for (++end; end < count && get_index(end) == get_index(end - 1) + 1;) ++end;
+    if (end - first > 2) AppendValue(delta, get_index(end - 1));
+    AppendValue(delta, get_index(first));
+    if (end - first == 2) AppendValue(delta, get_index(end - 1));
+  }
+  return (delta.size() - old_size) / sizeof(uint16_t);
+}
+
+// Reverses AppendIndices.
+std::string_view DecodeIndices(std::string_view values, std::pmr::memory_resource& arena) {
+  const size_t value_count = values.size() / sizeof(uint16_t);
+  const auto visit_runs = [&](auto visit) {
+    for (size_t rank = 0; rank < value_count; ++rank) {
+      const auto last = LoadValue<uint16_t>(values, rank);
+      if (rank + 1 < value_count && LoadValue<uint16_t>(values, rank + 1) < last) ++rank;
+      const auto first = LoadValue<uint16_t>(values, rank);
+      visit(first, last - first + 1);
+    }
+  };
+  size_t index_count = 0;
+  visit_runs([&](uint16_t, size_t length) { index_count += length; });
+  if (index_count == value_count) return values;
+  const std::span indices(std::pmr::polymorphic_allocator<uint16_t>(&arena).allocate(index_count),
+                          index_count);
+  auto output = indices.begin();
+  visit_runs([&](uint16_t first, ptrdiff_t length) {
+    std::iota(output, output + length, first);
+    output += length;
+  });
+  return ViewBytes(indices);
+}
 
 }  // namespace
 
@@ -27,14 +68,18 @@ void UserEdit::AppendTo(std::string& delta) const {
   SNAPKNN_CHECK(GetAddedCount() <= UINT16_MAX);
   const auto flags = static_cast<uint8_t>(static_cast<uint8_t>(state) | (bounds.empty() ? 0 : kHasBounds) |
                                           (vector.empty() ? 0 : kHasVector));
-  AppendValue(delta, EditHeader{user_id, flags, static_cast<uint16_t>(GetRemovedCount()),
-                                static_cast<uint16_t>(GetAddedCount())});
-  for (const std::string_view part : {bounds, vector, removed_indices, added_entries}) {
-    if (!part.empty()) delta.append(part);
-  }
+  EditHeader header{user_id, flags, 0, static_cast<uint16_t>(GetAddedCount())};
+  const size_t header_offset = delta.size();
+  AppendValue(delta, header);
+  if (!bounds.empty()) delta.append(bounds);
+  if (!vector.empty()) delta.append(vector);
+  header.removed_count = AppendIndices(delta, removed_indices);
+  if (!added_entries.empty()) delta.append(added_entries);
+  std::memcpy(&delta[header_offset], &header, sizeof(header));
 }
 
-UserEdit UserEdit::DecodeEdit(const char*& input, uint32_t dimension) {
+UserEdit UserEdit::DecodeEdit(const char*& input, uint32_t dimension,
+                              std::pmr::monotonic_buffer_resource& arena) {
   const auto take_bytes = [&](size_t size) {
     return std::string_view(std::exchange(input, input + size), size);
   };
@@ -43,7 +88,7 @@ UserEdit UserEdit::DecodeEdit(const char*& input, uint32_t dimension) {
           .state = static_cast<UserState>(header.flags & kStateMask),
           .bounds = take_bytes((header.flags & kHasBounds) != 0 ? kBoundsBytes : 0),
           .vector = take_bytes((header.flags & kHasVector) != 0 ? dimension * sizeof(float) : 0),
-          .removed_indices = take_bytes(header.removed_count * sizeof(uint16_t)),
+          .removed_indices = DecodeIndices(take_bytes(header.removed_count * sizeof(uint16_t)), arena),
           .added_entries = take_bytes(header.added_count * sizeof(Neighbor))};
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory_resource>
 #include <string>
 #include <string_view>
 
@@ -30,8 +31,10 @@ struct UserEdit {
 
   void AppendTo(std::string& delta) const;
 
-  // Decodes the edit at `input`, which must be intact, and advances `input` past it.
-  static UserEdit DecodeEdit(const char*& input, uint32_t dimension);
+  // Decodes the edit at `input`, which must be intact, and advances `input` past it. The views point into the
+  // input or into `arena`.
+  static UserEdit DecodeEdit(const char*& input, uint32_t dimension,
+                             std::pmr::monotonic_buffer_resource& arena);
 };
 
 // The removed_indices and the added_entries of an edit.

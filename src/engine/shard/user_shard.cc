@@ -136,6 +136,7 @@ void UserShard::BeginRound(uint64_t round, uint64_t published_round, size_t delt
   round_ = round;
   published_round_ = std::max(published_round, oldest_round_);
   delta_bytes_ = delta_bytes;
+  metered_delta_bytes_ = 0;
   buffers_ = buffers;
 }
 
@@ -160,6 +161,7 @@ void UserShard::SetVersion(Slot slot, const UserVersion& version) {
   if (user.state == UserState::kPending) pending_slots_.RemoveSlot(slot);
   if (version.state == UserState::kPending) pending_slots_.AddSlot(slot);
   if (version.state == UserState::kAbsent) absent_slots_.push_back(slot);
+  entry_count_ += version.list_size - user.list_size;
   user = version;
 }
 
@@ -168,6 +170,10 @@ bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk, c
   SNAPKNN_CHECK(edit.GetRemovedCount() <= user.list_size);
   const size_t list_size = user.list_size - edit.GetRemovedCount() + edit.GetAddedCount();
   SNAPKNN_CHECK(list_size <= UINT16_MAX);
+  size_t displaced_count = edit.GetAddedCount();
+  for (size_t rank = 0; rank < edit.GetRemovedCount(); ++rank)
+    displaced_count += LoadValue<uint16_t>(edit.removed_indices, rank) < k_;
+  displaced_count = std::min<size_t>({displaced_count, k_, user.list_size});
   const SizedRow row = user.list_row;
   const bool is_spilled = row.IsAllocated() && !lists_.GetStore(row).IsResident(row.id);
   const bool is_small = edit.state == user.state && edit.bounds.empty() && edit.vector.empty() &&
@@ -184,6 +190,7 @@ bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk, c
     if (is_spilled && edit.state == UserState::kReady && !may_read_disk) return false;
     EditCopy(slot, edit, list_size, old_list);
   }
+  GetUndoLog().displaced_entry_count += displaced_count;
   return true;
 }
 
@@ -226,8 +233,14 @@ void UserShard::EditInPlace(Slot slot, const UserEdit& edit) {
       effect = restores_entry ? LookupEffect::kUnknown : LookupEffect::kChanged;
     }
     user.undo = GetUndoLog().AddRecord({user.undo, user, effect}, removed_entries, added_indices);
+    entry_count_ += list.GetSize() - user.list_size;
     user.list_size = list.GetSize();
   });
+}
+
+ListEditor UserShard::CreateBufferedList(size_t capacity) {
+  row_buffer_.assign(SizeClassStore::RoundUpSize(GetListBytes(capacity)), {});
+  return {row_buffer_, 0};
 }
 
 void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size, const ListView* known_list) {
@@ -244,8 +257,7 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size, co
   LookupEffect effect = LookupEffect::kUnknown;
   if (edit.state == UserState::kReady) {
     const PinnedList old_list = ReadListUnlessKnown(slot, known_list);
-    row_buffer_.assign(SizeClassStore::RoundUpSize(GetListBytes(list_size + kMinSpareEntryCount)), {});
-    ListEditor list(row_buffer_, 0);
+    ListEditor list = CreateBufferedList(list_size + kMinSpareEntryCount);
     if (edit.bounds.empty()) {
       list.SetBounds(old_list.GetBall(), old_list.GetHotBound());
     } else {
@@ -291,7 +303,9 @@ void UserShard::FreeRows(RetiredRows& rows) {
 
 void UserShard::EditUser(Slot slot, const UserEdit& edit, const ListView* old_list) {
   vectors_.GetCache().RequireCapacity();
+  const size_t old_delta_bytes = open_delta_.size();
   edit.AppendTo(open_delta_);
+  if (edit.state == UserState::kReady) metered_delta_bytes_ += open_delta_.size() - old_delta_bytes;
   if (open_delta_.size() >= delta_bytes_) CloseDelta();
   ApplyEditWithPostings(slot, edit, old_list);
 }
@@ -317,7 +331,8 @@ void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list
 
   const bool has_same_ball = stays_ready ? list.ball == old_list.GetBall()
                                          : user.state != UserState::kReady && state != UserState::kReady;
-  const bool has_same_bounds = has_same_ball && list.hot_bound == old_list.GetHotBound();
+  const bool has_same_bounds =
+      state != UserState::kReady || (has_same_ball && list.hot_bound == old_list.GetHotBound());
   if (state == user.state && has_same_bounds && vector.empty() && removed_indices.empty() &&
       added_entries.empty()) {
     return;
@@ -350,14 +365,18 @@ void UserShard::ApplyDelta(std::string_view delta) {
   constexpr size_t kBatchSize = 256;
   std::vector<UserEdit> edits;
   std::array<Slot, kBatchSize> slots;
+  std::array<const char*, kBatchSize> inputs;
   // The edits that need the disk, and the later edits of their users, run last with overlapping reads. A
   // reverse table needs the removed entries, so with one, any edit may need the disk.
   SlotSet postponed_set;
   std::vector<Slot> postponed_slots;
-  std::vector<UserEdit> postponed_edits;
+  std::vector<const char*> postponed_inputs;
   for (const char* input = delta.data(); input < delta.data() + delta.size(); edits.clear()) {
-    while (edits.size() < kBatchSize && input < delta.data() + delta.size())
-      PrefetchSlot(edits.emplace_back(UserEdit::DecodeEdit(input, dimension_)).user_id);
+    std::pmr::monotonic_buffer_resource arena;
+    while (edits.size() < kBatchSize && input < delta.data() + delta.size()) {
+      inputs[edits.size()] = input;
+      PrefetchSlot(edits.emplace_back(UserEdit::DecodeEdit(input, dimension_, arena)).user_id);
+    }
     for (size_t index = 0; index < edits.size(); ++index) slots[index] = FindOrAddSlot(edits[index].user_id);
     for (size_t index = 0; index < edits.size(); ++index) {
       PrefetchAhead({slots.data(), edits.size()}, index, UINT32_MAX);
@@ -367,12 +386,14 @@ void UserShard::ApplyDelta(std::string_view delta) {
         continue;
       postponed_set.AddSlot(slots[index]);
       postponed_slots.push_back(slots[index]);
-      postponed_edits.push_back(edits[index]);
+      postponed_inputs.push_back(inputs[index]);
     }
   }
   VisitSlots(postponed_slots, [&](size_t index) {
     vectors_.GetCache().RequireCapacity();
-    ApplyEditWithPostings(postponed_slots[index], postponed_edits[index]);
+    std::pmr::monotonic_buffer_resource arena;
+    ApplyEditWithPostings(postponed_slots[index],
+                          UserEdit::DecodeEdit(postponed_inputs[index], dimension_, arena));
   });
 }
 

@@ -90,6 +90,13 @@ class UserShard {
   }
   void PrefetchSlot(uint64_t id) const { slots_.PrefetchId(id); }
   size_t CountUsers(UserState state) const { return state_counts_[static_cast<size_t>(state)]; }
+  size_t CountPresentUsers() const { return CountUsers(UserState::kPending) + CountUsers(UserState::kReady); }
+  size_t CountCurrentEntries() const { return entry_count_; }
+  // Returns a bound on the entries that a compaction stores for the present users: the current ones, and
+  // those that have left the first k of a list since the oldest readable round.
+  size_t CountStoredEntries() const;
+  // Returns the bytes that the open round's edits of ready users have added to its deltas.
+  size_t GetMeteredDeltaBytes() const { return metered_delta_bytes_; }
   // Returns the first `limit` slots of kPending users.
   std::vector<Slot> FindPendingSlots(size_t limit) const { return pending_slots_.ListSlots(limit); }
   std::vector<Slot> FindReadySlots() const;
@@ -140,6 +147,9 @@ class UserShard {
   void AbortRound(uint64_t round);
   // Notes that the newest round has published a snapshot.
   void MarkPublished();
+  // If the list rows hold more than `entry_budget` entries per user, ReclaimVersions cuts the lists that only
+  // snapshots need to k entries. 0 means no limit.
+  void SetEntryBudget(uint32_t entry_budget) { entry_budget_ = entry_budget; }
   // Frees everything that neither the current state nor a snapshot from `oldest_round` on needs. No round may
   // be open.
   void ReclaimVersions(uint64_t oldest_round);
@@ -175,8 +185,11 @@ class UserShard {
   void EditInPlace(Slot slot, const UserEdit& edit);
   bool TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size);
   void EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size, const ListView* known_list = nullptr);
+  // Returns an empty list in row_buffer_, with room for at least `capacity` entries.
+  ListEditor CreateBufferedList(size_t capacity);
   void AddVersion(Slot slot, const UserVersion& next, LookupEffect effect);
   void MergeUnpublishedUndoLogs();
+  void TruncateRetiredLists();
   void FreeRows(RetiredRows& rows);
   void SetVersion(Slot slot, const UserVersion& version);
   UndoLog& GetUndoLog();
@@ -205,6 +218,9 @@ class UserShard {
   bool is_primary_ = false;
   bool has_published_lists_ = false;
   size_t delta_bytes_ = SIZE_MAX;
+  size_t metered_delta_bytes_ = 0;
+  uint32_t entry_budget_ = 0;
+  size_t entry_count_ = 0;
   std::array<size_t, 3> state_counts_{};
   SlotSet pending_slots_;
   SlotSet edited_slots_;            // This set includes every user that FindChangedUsers must return.

@@ -108,10 +108,33 @@ TEST_F(UserShardTest, MergesTheUndoLogsOfManySmallRounds) {
   EXPECT_EQ(ReadAllUsers(shard, kRoundCount).size(), kUserCount);
 }
 
-TEST_F(UserShardTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
+Model TruncateLists(Model model) {
+  for (auto& [id, user] : model) TruncateList(user.list, kK);
+  return model;
+}
+
+size_t CountEntries(const Model& model) {
+  size_t entry_count = 0;
+  for (const auto& [id, user] : model) entry_count += user.list.GetSize();
+  return entry_count;
+}
+
+// The parameter is the entry budget.
+class UserShardHistoryTest : public UserShardTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  // Under a budget, a snapshot may have only the first k entries of each list.
+  static bool AreSnapshotsEqual(const Model& actual, const Model& expected) {
+    return GetParam() == 0 ? actual == expected : TruncateLists(actual) == TruncateLists(expected);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(EntryBudgets, UserShardHistoryTest, testing::Values(0, 3 * kK, 5 * kK));
+
+TEST_P(UserShardHistoryTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
+  const uint64_t truncation_count = GetProbeCounts()["retired_lists_truncated"];
   std::mt19937 generator(1);
   UserShard primary(cache_, kDimension, kK, 0);
   UserShard backup(cache_, kDimension, kK, 0);
+  for (UserShard* shard : {&primary, &backup}) shard->SetEntryBudget(GetParam());
   std::vector<Model> history(1);
   uint64_t oldest_round = 0;
   uint64_t published_round = 0;
@@ -133,10 +156,13 @@ TEST_F(UserShardTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
       if (is_aborted) shard->AbortRound(round);
       if (published_round == round) shard->MarkPublished();
       shard->ReclaimVersions(oldest_round);
-      for (const uint64_t old_round : {oldest_round, published_round, history.size() - 1})
-        ASSERT_TRUE(ReadAllUsers(*shard, old_round) == history[old_round])
+      for (const uint64_t old_round : {oldest_round, published_round})
+        ASSERT_TRUE(AreSnapshotsEqual(ReadAllUsers(*shard, old_round), history[old_round]))
             << "round " << old_round << " in " << round;
+      ASSERT_TRUE(ReadAllUsers(*shard, history.size() - 1) == history.back());
+      ASSERT_EQ(shard->CountCurrentEntries(), CountEntries(history.back()));
     }
+    ASSERT_EQ(backup.CountStoredEntries(), primary.CountStoredEntries());
     ExpectPostings(primary, history.back());
     if (round % 50 == 0) ExpectPostings(backup, history.back());
     cache_.SetBudget(generator() % 40'000);
@@ -153,7 +179,8 @@ TEST_F(UserShardTest, ReadsRecentSnapshotsThroughEditsAbortsAndReplication) {
   primary.EncodeUsers(slots, oldest_round, checkpoint);
   UserShard restored(cache_, kDimension, kK, 0);
   restored.ApplyDelta(checkpoint);
-  EXPECT_TRUE(ReadAllUsers(restored, 0) == history[oldest_round]);
+  EXPECT_TRUE(AreSnapshotsEqual(ReadAllUsers(restored, 0), history[oldest_round]));
+  EXPECT_EQ(GetProbeCounts()["retired_lists_truncated"] > truncation_count, GetParam() > 0);
 }
 
 TEST_F(UserShardTest, ReplacesASpilledListThatTheCallerHasReadWithoutAnotherRead) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+
 #include "base/probe.h"
 
 namespace snapknn::engine {
@@ -38,6 +40,12 @@ class HitSender {
     rows.ids.resize(rows.attributes.size(), user_id);
   }
 
+  // Tells the user's primary to search the new hot items, or else all items.
+  void AddMarker(uint64_t user_id, bool is_burst) {
+    if (is_burst) return hits_.GetRows(user_id).AddRow(user_id, {}, index::kBurstMarker);
+    limits_.GetRows(user_id).AddRow(user_id, {}, kResetMarker);
+  }
+
   void SendRows() {
     hits_.SendRows();
     limits_.SendRows();
@@ -64,11 +72,16 @@ void SendSearchHits(StepContext& context, const RegionPartitions& region, std::s
   });
 }
 
-// Omits the hits of hidden balls, which their owners send.
+// Omits the hits of hidden balls, which their owners send. Once `hit_quota` is used up, a ball gets a marker
+// in place of its hits.
 void SendHits(StepContext& context, const RegionPartitions& region, std::span<const index::Hit> hits,
-              uint32_t limit) {
+              const index::JoinOptions& options, std::atomic<int64_t>& hit_quota) {
+  // A match that marks bursts cuts off no hits.
+  const uint32_t limit = options.marks_bursts ? UINT32_MAX : options.limit;
   const size_t task_count =
       std::min(context.runner.GetThreadCount(), (hits.size() + kMinTaskHitCount - 1) / kMinTaskHitCount);
+  const int64_t allowed_count = hit_quota.fetch_sub(std::ssize(hits));
+  if (!hits.empty() && allowed_count < std::ssize(hits)) CountProbe("hit_quota_reached");
   const auto find_user_start = [&](size_t index) {
     while (index > 0 && index < hits.size() && hits[index].user_id == hits[index - 1].user_id) ++index;
     return index;
@@ -80,10 +93,12 @@ void SendHits(StepContext& context, const RegionPartitions& region, std::span<co
     for (size_t first = find_user_start(task * hits.size() / task_count), end = 0; first < task_end;
          first = end) {
       end = find_user_start(first + 1);
-      if (region.IsOwned(hits[first].user_id)) {
+      if (!region.IsOwned(hits[first].user_id)) {
+        has_hidden_ball = true;
+      } else if (std::cmp_less(first, allowed_count)) {
         sender.AddHits(hits[first].user_id, hits.subspan(first, end - first), &index::Hit::neighbor);
       } else {
-        has_hidden_ball = true;
+        sender.AddMarker(hits[first].user_id, options.marks_bursts);
       }
     }
     if (has_hidden_ball) CountProbe("hidden_ball_matched");
@@ -92,10 +107,10 @@ void SendHits(StepContext& context, const RegionPartitions& region, std::span<co
 }
 
 void MatchAndSendHits(StepContext& context, const RegionPartitions& region, const ItemRows& items,
-                      const index::JoinOptions& options) {
-  // A match that marks bursts cuts off no hits.
-  const uint32_t limit = options.marks_bursts ? UINT32_MAX : options.limit;
-  const auto send_hits = [&](std::span<const index::Hit> hits) { SendHits(context, region, hits, limit); };
+                      const index::JoinOptions& options, std::atomic<int64_t>& hit_quota) {
+  const auto send_hits = [&](std::span<const index::Hit> hits) {
+    SendHits(context, region, hits, options, hit_quota);
+  };
   send_hits(context
                 .CountPairs(region.GetBalls().MatchItems(ViewItems(items), options, context.GetTaskBytes(),
                                                          send_hits))
@@ -278,11 +293,15 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
   std::map<BatchTarget, ItemRows> new_items = ConcatenateBatches(std::move(batches));
   std::map<BatchTarget, ItemRows> hot_items = context.inbox.TakeRowsByTarget<HotItemsToMatch>();
   for (auto& [key, region] : regions_) {
+    // Each hit becomes an entry in a delta, so the hits get the delta quota too.
+    const uint64_t quota_bytes = context.policy.delta_quota_bytes;
+    std::atomic<int64_t> hit_quota =
+        quota_bytes == 0 ? INT64_MAX : quota_bytes * region.GetBalls().GetSize() / sizeof(Neighbor);
     // A user with this many hits gets a smaller ball anyway.
     MatchAndSendHits(context, region, new_items[key],
-                     context.GetJoinOptions(context.policy.GetMaxLength() + 1));
+                     context.GetJoinOptions(context.policy.GetMaxLength() + 1), hit_quota);
     MatchAndSendHits(context, region, hot_items[key],
-                     {kMaxHotHitCount, context.runner, context.stop, /*marks_bursts=*/true});
+                     {kMaxHotHitCount, context.runner, context.stop, /*marks_bursts=*/true}, hit_quota);
   }
 }
 

@@ -53,6 +53,13 @@ void MatchBurst(StepContext& context, const MergeInput& input, std::map<uint32_t
   });
 }
 
+// Returns how many searched lists fit into the rest of the shard's delta quota, rounded up. So a round
+// without other edits searches at least one user of each shard.
+size_t GetSearchQuota(const StepContext& context, const Shard& shard) {
+  const size_t quota_bytes = shard.GetRemainingQuotaBytes(context.policy);
+  return quota_bytes == 0 ? 0 : (quota_bytes - 1) / context.policy.GetMaxEditBytes() + 1;
+}
+
 // Adds the ready users with the lowest IDs from `first_id` on to `slots`, up to the search weight `limit`.
 // Returns their number.
 size_t ChooseUnverifiedUsers(StepContext& context, uint64_t first_id, size_t limit, PrimarySlots& slots) {
@@ -76,7 +83,7 @@ size_t ChooseUnverifiedUsers(StepContext& context, uint64_t first_id, size_t lim
   size_t count = 0;
   uint64_t last_id = 0;
   for (size_t weight = 0; const auto& [id, index, slot] : lowest_users) {
-    if (weight >= limit) {
+    if (weight >= limit || slots[index].size() >= GetSearchQuota(context, *context.primaries[index])) {
       CountProbe("list_verification_split");
       // The metadata stores this bound and is never erased, so it omits the low bits of the ID.
       context.reply.set_next_unverified_user_id(count == 0 ? first_id : id & -std::bit_floor(id ^ last_id));
@@ -109,6 +116,10 @@ PrimarySlots ChooseSearches(StepContext& context, const pb::StepRequest::Merge& 
     const size_t share = assigned_count - std::min(assigned_count, used_count);
     std::vector<Slot>& shard_slots = slots.emplace_back(shard->users->FindPendingSlots(share));
     shard_slots.resize(shard->CountSearchableSlots(shard_slots, share));
+    if (const size_t quota = GetSearchQuota(context, *shard); shard_slots.size() > quota) {
+      CountProbe("searches_limited_by_delta_quota");
+      shard_slots.resize(quota);
+    }
     search_count += shard_slots.size();
     for (const Slot slot : shard_slots) weight += shard->GetSearchWeight(slot);
   }

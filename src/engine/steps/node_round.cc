@@ -1,6 +1,7 @@
 #include "engine/steps/node_round.h"
 
 #include "base/probe.h"
+#include "engine/steps/entry_budget.h"
 #include "engine/steps/hot_items.h"
 #include "engine/steps/partition_steps.h"
 #include "engine/steps/route_step.h"
@@ -125,8 +126,10 @@ std::vector<PendingSegment> NodeRound::RunStep(StepContext& context, const pb::S
 void NodeRound::ResolveChanges(StepContext& context, const pb::StepRequest::Resolve& request) {
   // The open deltas of all primary shards together have about the size of one segment.
   const size_t delta_bytes = tuning_.delta_bytes / std::max<size_t>(context.primaries.size(), 1);
-  for (auto& [index, shard] : shards_)
+  for (auto& [index, shard] : shards_) {
     shard.users->BeginRound(id_.number(), published_round_, delta_bytes, context.buffers);
+    shard.users->SetEntryBudget(context.policy.entry_budget);
+  }
   std::optional<HotItemTest> hot_item_test;
   if (request.finds_hot_candidates())
     hot_item_test.emplace(context, member_.GetBallSample(), request.ordinary_item_count(),
@@ -151,6 +154,7 @@ void NodeRound::MergeAndStartSearches(StepContext& context, const pb::StepReques
 std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
                                                    const pb::StepRequest::Finish& request) {
   std::exchange(searches_, {}).StoreLists(context, member_.GetHotItems());
+  EnforceEntryBudget(context);
   publishes_ = request.has_window_end_ms();
   std::vector<ShardDeltas> deltas(context.primaries.size());
   std::vector<std::string> change_sections(context.primaries.size());

@@ -98,6 +98,18 @@ void ShardMerger::FindAddedEntries(uint64_t user_id, const ListView& list, std::
   if (added_entries_.size() > 1) std::ranges::sort(added_entries_);
 }
 
+void ShardMerger::ResetUser(Slot slot) {
+  users_.ResetUser(slot, UserState::kPending);
+  if (burst_slots_.ContainsSlot(slot)) burst_slots_.RemoveSlot(slot);
+  ++quota_reset_count_;
+}
+
+bool ShardMerger::ResetIfBeyondQuota(Slot slot) {
+  if (shard_.GetRemainingQuotaBytes(context_.policy) > 0) return false;
+  ResetUser(slot);
+  return true;
+}
+
 void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::span<const UserHit> hits) {
   const User& user = users_.GetUsers()[slot];
   // A user that this round has changed or deleted drops its hits.
@@ -105,7 +117,7 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
   const PinnedList list = users_.ReadList(slot);
   FindRemovedIndices(list, postings);
   FindAddedEntries(user.id, list, hits);
-  if (removed_indices_.empty() && added_entries_.empty()) return;
+  if ((removed_indices_.empty() && added_entries_.empty()) || ResetIfBeyondQuota(slot)) return;
 
   const size_t size = list.GetSize() - removed_indices_.size() + added_entries_.size();
   shortened_list_count_ += !removed_indices_.empty();
@@ -131,8 +143,12 @@ void ShardMerger::ApplyLimits(std::vector<UserHit> limits) {
   SortHits(limits);
   for (const auto& [slot, limit] : limits) {
     if (users_.GetUsers()[slot].state != UserState::kReady) continue;
+    if (limit == kResetMarker) {
+      ResetUser(slot);
+      continue;
+    }
     const PinnedList old_list = users_.ReadList(slot);
-    if (limit >= old_list.GetBall()) continue;
+    if (limit >= old_list.GetBall() || ResetIfBeyondQuota(slot)) continue;
     NeighborList list = old_list.CopyList();
     list.ball = limit;
     StoreList(slot, old_list, std::move(list));
@@ -177,7 +193,7 @@ void ShardMerger::SearchHotItems(const index::VersionedItemIndex& items, std::sp
   const std::vector<std::vector<Neighbor>> hits =
       context_.CountPairs(items.SearchCurrent(queries, context_.runner, context_.stop)).hits;
   users_.VisitSlots(slots, [&](size_t index) {
-    if (!is_repair && hits[index].empty()) return;
+    if ((!is_repair && hits[index].empty()) || ResetIfBeyondQuota(slots[index])) return;
     const PinnedList old_list = users_.ReadList(slots[index]);
     NeighborList list = old_list.CopyList();
     if (is_repair) list.hot_bound = kUnbounded;
@@ -204,12 +220,14 @@ void ShardMerger::RepairLists() {
   }
   pb::Counters counters;
   counters.mutable_record()->set_repair_count(repaired_slots.size());
-  counters.mutable_record()->set_refill_count(refill_count);
+  counters.mutable_record()->set_refill_count(refill_count + quota_reset_count_);
+  counters.set_quota_reset_count(quota_reset_count_);
   counters.mutable_record()->set_shortened_list_count(shortened_list_count_);
   counters.set_lost_entry_count(lost_entry_count_);
   context_.AddCounters(counters);
   if (!repaired_slots.empty()) CountProbe("hot_repair");
   if (refill_count > 0) CountProbe("refill");
+  if (quota_reset_count_ > 0) CountProbe("delta_quota_reached");
 }
 
 void ShardMerger::StoreList(Slot slot, const ListView& old_list, NeighborList list,

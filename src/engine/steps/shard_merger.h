@@ -35,6 +35,9 @@ class ShardMerger {
  private:
   void SortHits(std::vector<UserHit>& hits) const;
   void EditList(Slot slot, std::span<const Posting> postings, std::span<const UserHit> hits);
+  // Makes the user pending in place of an edit if the round has used up the delta quota.
+  bool ResetIfBeyondQuota(Slot slot);
+  void ResetUser(Slot slot);
   void FindRemovedIndices(const ListView& list, std::span<const Posting> postings);
   void FindAddedEntries(uint64_t user_id, const ListView& list, std::span<const UserHit> hits);
   // With `is_repair`, the search covers each whole ball and replaces the hot bound.
@@ -56,6 +59,7 @@ class ShardMerger {
   SlotSet unverified_slots_;  // These lists may be unproven.
   uint64_t shortened_list_count_ = 0;
   uint64_t lost_entry_count_ = 0;
+  uint64_t quota_reset_count_ = 0;
   // These buffers describe the edit of one list.
   std::vector<uint16_t> removed_indices_;
   std::vector<Neighbor> added_entries_;
