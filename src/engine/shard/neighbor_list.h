@@ -28,8 +28,6 @@ struct NeighborList {
 
 using HotPredicate = absl::FunctionRef<bool(uint64_t item_id)>;
 
-// The smallest delta quota that a viral burst and a window edge do not reach.
-constexpr uint32_t kMinDeltaQuotaBytes = 96;
 // Beyond its delta quota, a round writes at most this many bytes per user, apart from a written vector.
 constexpr uint32_t kMaxUnmeteredEditBytes = 49;
 

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "engine/history/delta_merger.h"
+#include "engine/shard/size_estimates.h"
 #include "engine/steps/entry_budget.h"
 #include "testing/single_node.h"
 
