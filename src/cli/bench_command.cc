@@ -96,6 +96,8 @@ void AddScenarioFlags(CLI::App& group, benchmarking::BenchOptions& options) {
                "Of a steady, sparse or sustained stage");
   AddRangeFlag(group, "--warmup-snapshots", options.warmup_snapshot_count, 0U, 1'000'000U,
                "Unmeasured, after the load");
+  AddDurationFlag(group, "--storm-lead-time", options.storm_lead_time,
+                  "Time from a storm to its scheduled cutoff, up to half of --snapshot-interval");
   AddRangeFlag<uint64_t>(group, "--viral-items", options.viral_item_count, 1, 10'000'000,
                          "Items of a viral topic");
   AddRangeFlag(group, "--viral-topics", options.viral_topic_count, 1U, 60'000U,

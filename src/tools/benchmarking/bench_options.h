@@ -36,6 +36,9 @@ struct BenchOptions {
   std::vector<std::string> scenarios{"steady"};
   uint32_t snapshot_count = 10;  // Of a steady, sparse or sustained stage.
   uint32_t warmup_snapshot_count = 2;
+  // With scheduled snapshots, a storm is sent this long before its cutoff, or half an interval if that is
+  // less.
+  std::chrono::milliseconds storm_lead_time{1000};
   bool uses_expire_times = false;
   uint64_t viral_item_count = 50'000;
   uint32_t viral_topic_count = 168;  // A window of 7 days holds this many hourly topics.

@@ -18,6 +18,9 @@ constexpr bool IsViralItem(uint64_t item_id) { return item_id >= kFewVectorsPref
 
 // Viral topic t is inside the balls of community t modulo this. The fans are community 0.
 constexpr uint32_t kCommunityCount = 15;
+// The items of this topic are as far apart as its fans. It belongs to community 0, and follows all hourly
+// topics.
+constexpr uint64_t kLooseTopic = uint64_t{4096} * kCommunityCount;
 
 enum class UserKind : uint8_t {
   kOrdinary,

@@ -90,6 +90,7 @@ void Dataset::ReadItem(uint64_t item_id, std::span<float> vector) const {
     const uint64_t prefix = item_id & kOneVectorPrefix;
     const uint64_t vector_count = prefix == kOneVectorPrefix ? 1 : kDistinctDuplicateCount;
     const auto topic = static_cast<uint16_t>(item_id >> kViralTopicShift);
+    if (topic == kLooseTopic) return GetStormSource().ReadFan(item_id, 0, vector);
     communities_[topic % kCommunityCount].ReadViralItem(
         prefix == kNearIdenticalPrefix ? item_id : item_id % vector_count, vector, topic);
   } else if (item_id >= settings_.first_one_hot_row) {

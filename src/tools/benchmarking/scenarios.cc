@@ -82,6 +82,19 @@ void AddViral(ScriptBuilder& script) {
   AddTakedown(script);
 }
 
+// Both topics are inside the balls of the same fans.
+void AddTwoTopics(ScriptBuilder& script) {
+  Change burst;
+  for (uint64_t index = 0; index < 2; ++index) {
+    const uint64_t id_prefix = kNearIdenticalPrefix | index * kCommunityCount << kViralTopicShift;
+    AppendChange(burst, script.generator.InsertViralItems(
+                            GetPartSize(script.options.viral_item_count, index, 2), id_prefix));
+  }
+  script.AddStep("burst", std::move(burst));
+  script.AddSteps("hold", kHoldStepCount);
+  AddTakedown(script);
+}
+
 void AddSustainedViral(ScriptBuilder& script) {
   const BenchOptions& options = script.options;
   for (uint32_t index = 0; index < options.snapshot_count; ++index) {
@@ -263,6 +276,9 @@ constexpr Scenario kScenarios[] = {
     {"steady", "the steady changes alone", AddSteady},
     {"viral", "a sudden viral topic, then its takedown", AddViral<kNearIdenticalPrefix>, kFans},
     {"viral-duplicates", "the same with exact copies of 8 vectors", AddViral<kFewVectorsPrefix>, kFans},
+    {"viral-loose", "the same with items as far apart as their fans",
+     AddViral<kNearIdenticalPrefix | kLooseTopic << kViralTopicShift>, kFans},
+    {"viral-two-topics", "the same with two topics at once", AddTwoTopics, kFans},
     {"viral-sustained", "a viral topic spread over --snapshots, then its takedown", AddSustainedViral, kFans},
     {"viral-partial", "a viral topic taken down to 50%, 1% and 0", AddPartialTakedown, kFans},
     {"viral-expiry", "a viral topic that reaches its expire time", AddViralExpiry, kFans | kCutoffTimes},

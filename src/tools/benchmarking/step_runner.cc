@@ -17,7 +17,7 @@ using std::chrono::milliseconds;
 constexpr Duration kPollPeriod = 20ms;
 constexpr Duration kMaxPollPeriod = 200ms;
 constexpr Duration kMaxBackgroundWait = 10s;
-// Labels a scheduled snapshot that contains the middle of no step.
+// Labels a scheduled snapshot that contains neither the burst nor the middle of any step.
 constexpr std::string_view kPartialStage = "partial";
 
 pb::SnapshotRecord WaitForPosition(client::Client& client, uint64_t position) {

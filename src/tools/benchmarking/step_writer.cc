@@ -29,6 +29,9 @@ void StepWriter::WriteOnSchedule(std::span<const Step> steps, Clock::time_point 
   const Clock::duration interval = context_.config.snapshot_interval;
   const int64_t write_count = std::max<int64_t>(interval / kWritePeriod, kMinWritesPerInterval);
   const auto get_due_time = [&](int64_t index) { return step_time + interval * index / write_count; };
+  const Clock::duration lead_time =
+      std::min(context_.options.storm_lead_time, context_.config.snapshot_interval / 2);
+  const int64_t burst_index = std::min((interval - lead_time) * write_count / interval, write_count - 1);
   std::future<void> bulk_write;
   for (const Step& step : steps) {
     if (bulk_write.valid() && CountRows(step.burst) > 0) {
@@ -37,6 +40,7 @@ void StepWriter::WriteOnSchedule(std::span<const Step> steps, Clock::time_point 
     }
     if (step.is_bulk) bulk_write = StartBulkWrite(step);
     const Change spread = CompleteSpread(step);
+    const int64_t stage_index = CountRows(step.burst) > 0 && !step.is_bulk ? burst_index : write_count / 2;
     for (int64_t index = 0; index < write_count;) {
       WriteLabel label{.due_time = get_due_time(index)};
       if (!SleepUntil(label.due_time, stop)) return;
@@ -44,7 +48,7 @@ void StepWriter::WriteOnSchedule(std::span<const Step> steps, Clock::time_point 
       Change change;
       do {
         AppendChange(change, SliceChange(spread, index, write_count));
-        if (index != write_count / 2) continue;
+        if (index != stage_index) continue;
         if (!step.is_bulk) AppendChange(change, step.burst);
         label.stage = step.stage;
       } while (++index < write_count && get_due_time(index) <= Clock::now());

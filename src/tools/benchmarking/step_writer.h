@@ -16,7 +16,8 @@ class StepWriter {
 
   void WriteAtOnce(const Step& step);
 
-  // Writes one step per snapshot interval from `step_time` on, with its burst in the middle of the interval.
+  // Writes one step per snapshot interval from `step_time` on. A burst precedes the end of its
+  // interval by BenchOptions::storm_lead_time.
   void WriteOnSchedule(std::span<const Step> steps, Clock::time_point step_time, const std::stop_token& stop);
 
  private:
