@@ -23,12 +23,15 @@ inline pb::RowCounts CreateRowCounts(uint64_t item_count, uint64_t user_count, u
 inline void AddRowCounts(pb::RowCounts& total, const pb::RowCounts& rows) {
   total.set_item_count(total.item_count() + rows.item_count());
   total.set_user_count(total.user_count() + rows.user_count());
+  total.set_burst_item_count(total.burst_item_count() + rows.burst_item_count());
 }
 
 // Each difference saturates at zero.
 inline void SubtractRowCounts(pb::RowCounts& total, const pb::RowCounts& rows) {
   total.set_item_count(total.item_count() - std::min(total.item_count(), rows.item_count()));
   total.set_user_count(total.user_count() - std::min(total.user_count(), rows.user_count()));
+  total.set_burst_item_count(total.burst_item_count() -
+                             std::min(total.burst_item_count(), rows.burst_item_count()));
 }
 
 inline bool AreRowCountsWithin(const pb::RowCounts& rows, const pb::RowCounts& limit) {

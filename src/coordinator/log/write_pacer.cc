@@ -21,6 +21,13 @@ constexpr double kBurstToleranceFraction = 0.25;
 // has not grown for kBurstIdleTimeout, or kMaxBurstDelay after its first growth.
 constexpr Duration kBurstIdleTimeout = 500ms;
 constexpr Duration kMaxBurstDelay = 3s;
+// This covers two simultaneous bursts of the design target.
+constexpr uint64_t kMaxExemptItemCount = 131'072;
+
+pb::RowCounts OmitItems(pb::RowCounts rows, uint64_t item_count) {
+  SubtractRowCounts(rows, CreateRowCounts(item_count, 0));
+  return rows;
+}
 
 // An item that replaces a removed one counts once.
 double CountItemChanges(const Backlog& backlog) {
@@ -68,10 +75,19 @@ pb::RowCounts WritePacer::GetCommittedRows() const {
                          backlog_.exclusion_count);
 }
 
-WritePacer::Work WritePacer::GetAdmittedWork() const {
+pb::RowCounts WritePacer::GetAdmittedRows() const {
   pb::RowCounts rows = GetCommittedRows();
   if (runtime_.GetMonotonicTime() < reservation_end_) AddRowCounts(rows, reserved_rows_);
-  return EstimateWork(rows);
+  return rows;
+}
+
+uint64_t WritePacer::CountExemptItems(const pb::RowCounts& rows) const {
+  if (runtime_.GetMonotonicTime() < next_exemption_time_) return 0;
+  return std::min({rows.burst_item_count(), rows.item_count(), kMaxExemptItemCount - exempt_item_count_});
+}
+
+WritePacer::Work WritePacer::GetAdmittedWork() const {
+  return EstimateWork(OmitItems(GetAdmittedRows(), exempt_item_count_));
 }
 
 void WritePacer::BeginRound() {
@@ -80,7 +96,8 @@ void WritePacer::BeginRound() {
                        std::max(elapsed_seconds, GetIntervalSeconds());
   round_number_ = state_.head.round().number() + 1;
   round_start_time_ = runtime_.GetMonotonicTime();
-  round_work_ = EstimateWork(GetCommittedRows());
+  round_exempt_item_count_ = exempt_item_count_;
+  round_work_ = EstimateWork(OmitItems(GetCommittedRows(), exempt_item_count_));
   round_budget_seconds_ = GetBudgetSeconds();
 }
 
@@ -108,19 +125,27 @@ bool WritePacer::CanAdmit(Kind kind, const pb::RowCounts& rows) const {
 }
 
 Task<> WritePacer::AdmitWrites(pb::RowCounts rows) {
-  const Work work = EstimateWork(rows);
+  // An admitted write may have failed.
+  exempt_item_count_ = std::min(exempt_item_count_, GetAdmittedRows().item_count());
+  uint64_t exempt_count = CountExemptItems(rows);
+  const pb::RowCounts paced_rows = OmitItems(rows, exempt_count);
+  const Work work = EstimateWork(paced_rows);
   const Kind kind = work[kUsers] > work[kItems] ? kUsers : kItems;
   std::list<Signal>& queue = queues_[kind];
-  if (!queue.empty() || !CanAdmit(kind, rows)) {
+  const bool is_exempt = exempt_count > 0 && AreRowCountsWithin(paced_rows, {});
+  if (!is_exempt && (!queue.empty() || !CanAdmit(kind, paced_rows))) {
     CountProbe("write_paced");
+    // A bulk write of near-identical items is no burst. It gets no further exemption until it has paused.
+    if (exempt_count < rows.burst_item_count())
+      next_exemption_time_ = runtime_.GetMonotonicTime() + 2 * kMaxAdmissionWait;
     const Duration deadline = runtime_.GetMonotonicTime() + kMaxAdmissionWait;
     const auto waiter = queue.emplace(queue.end(), runtime_);
     changed_.NotifyAll();
     // Every earlier waiter has an earlier deadline.
     co_await waiter->WaitUntil([&] { return waiter == queue.begin(); });
-    const bool is_admitted =
-        co_await changed_.WaitUntil([&] { return stop_.stop_requested() || CanAdmit(kind, rows); },
-                                    deadline - runtime_.GetMonotonicTime());
+    const bool is_admitted = co_await changed_.WaitUntil(
+        [&] { return stop_.stop_requested() || CanAdmit(kind, OmitItems(rows, CountExemptItems(rows))); },
+        deadline - runtime_.GetMonotonicTime());
     queue.pop_front();
     if (!queue.empty()) queue.front().NotifyAll();
     if (!is_admitted) {
@@ -129,7 +154,10 @@ Task<> WritePacer::AdmitWrites(pb::RowCounts rows) {
                   "the write waited {} s for its turn; rounds have yet to finish {} items and {} users",
                   kMaxAdmissionWait / 1s, committed.item_count(), committed.user_count());
     }
+    exempt_count = CountExemptItems(rows);
   }
+  if (exempt_count > 0) CountProbe("burst_items_exempted");
+  exempt_item_count_ += exempt_count;
   if (runtime_.GetMonotonicTime() >= reservation_end_) reserved_rows_.Clear();
   // Later admissions do not extend a reservation, or that of a failed node might never expire.
   if (AreRowCountsWithin(reserved_rows_, {}))
@@ -164,6 +192,12 @@ double WritePacer::GetMinBurstGrowth() const {
 }
 
 void WritePacer::RecordBacklogChange() {
+  const uint64_t old_item_count = std::exchange(backlog_item_count_, backlog_.item_count);
+  const uint64_t finished_count = std::min({old_item_count - std::min(old_item_count, backlog_item_count_),
+                                            round_exempt_item_count_, exempt_item_count_});
+  round_exempt_item_count_ -= finished_count;
+  exempt_item_count_ -= finished_count;
+
   const double change_count = CountBurstChanges();
   burst_change_count_ = std::min(burst_change_count_, change_count);
   if (change_count < burst_change_count_ + GetMinBurstGrowth()) return;
@@ -193,7 +227,7 @@ Duration WritePacer::GetRoundTime() const {
   const double seconds = EstimateBacklogSeconds();
   if (!IsActive() || seconds == 0) return Duration::max();
   const Duration now = runtime_.GetMonotonicTime();
-  if (HasWaiters()) return now;
+  if (HasWaiters()) return exempt_item_count_ >= GetMinBurstGrowth() ? std::max(now, GetBurstEndTime()) : now;
   // Rounds of one size cannot tell the fixed cost from that of the rows, so one round per interval assumes
   // that the fixed cost belongs to the rows.
   const bool is_first_round = 2 * GetSecondsSinceRoundStart() > GetIntervalSeconds();

@@ -4,6 +4,9 @@
 // safely finish before the next cutoff, and then a round starts. Writes are admitted up to the same limit,
 // which is never below a few seconds. Item writes and user writes wait in separate queues, and each kind has
 // a reserved share. Removals never wait (journal/design/pacing.md).
+//
+// A viral burst costs time per affected user and round, not per item. So a bounded number of near-identical
+// items are exempt from the budget, and share one round (journal/design/burst-pacing.md).
 #pragma once
 
 #include <array>
@@ -67,6 +70,10 @@ class WritePacer {
   Work EstimateWork(const pb::RowCounts& rows) const;
   pb::RowCounts CountRows(double seconds) const;
   pb::RowCounts GetCommittedRows() const;
+  pb::RowCounts GetAdmittedRows() const;
+  // Returns how many items of `rows` would be exempt from the budget.
+  uint64_t CountExemptItems(const pb::RowCounts& rows) const;
+  // This work omits the exempt items.
   Work GetAdmittedWork() const;
   // Returns the admitted work, less what the running round should have finished by now.
   Work GetRemainingWork() const;
@@ -95,10 +102,14 @@ class WritePacer {
   double burst_change_count_ = 0;
   Duration burst_idle_time_{};
   Duration burst_deadline_{};
+  uint64_t exempt_item_count_ = 0;  // These are admitted and unfinished.
+  Duration next_exemption_time_{};
+  uint64_t backlog_item_count_ = 0;  // As of the last RecordBacklogChange.
   // These describe the newest round that has begun.
   uint64_t round_number_ = 0;
   Duration round_start_time_{};
   Work round_work_{};
+  uint64_t round_exempt_item_count_ = 0;
   double round_budget_seconds_ = 0;
 };
 

@@ -20,12 +20,15 @@ class WritePacerTest : public ::testing::Test {
   }
 
   // Once the write is admitted, it is committed and `name` is appended to admitted_names_.
-  void StartWrite(std::string name, uint64_t item_count, uint64_t user_count) {
+  void StartWrite(std::string name, uint64_t item_count, uint64_t user_count, uint64_t burst_item_count = 0) {
     SpawnTask(runtime_, [=, this]() -> Task<> {
-      co_await pacer_.AdmitWrites(CreateRowCounts(item_count, user_count));
+      pb::RowCounts rows = CreateRowCounts(item_count, user_count);
+      rows.set_burst_item_count(burst_item_count);
+      co_await pacer_.AdmitWrites(rows);
       pacer_.ReleaseRows(CreateRowCounts(item_count, user_count));
       backlog_.item_count += item_count;
       backlog_.user_count += user_count;
+      pacer_.RecordBacklogChange();
       admitted_names_.push_back(name);
     });
     RunReadyTasks();
@@ -87,6 +90,42 @@ TEST_F(WritePacerTest, SmallerWritesDoNotStarveAnOversizedOne) {
   for (const char* expected_name : {"earlier", "oversized", "later"}) {
     EXPECT_EQ(admitted_names_.back(), expected_name);
     backlog_.user_count = 0;
+    RunReadyTasks();
+  }
+}
+
+TEST_F(WritePacerTest, ABurstExceedsTheBudgetButOrdinaryItemsDoNot) {
+  StartWrite("steady", 100, 0);
+  for (int index = 0; index < 4; ++index) StartWrite("burst", 12'510, 0, 12'500);
+  StartWrite("steady", 100, 10);
+  StartWrite("ordinary", 12'500, 0);
+  StartWrite("last of the burst", 1000, 0, 1000);
+  EXPECT_THAT(admitted_names_,
+              ElementsAre("steady", "burst", "burst", "burst", "burst", "steady", "last of the burst"));
+  // The waiting write starts no round while the burst may still grow.
+  EXPECT_EQ(pacer_.GetRoundTime(), runtime_.time + 500ms);
+
+  // The exemption ends with the round, and does not pass to the ordinary items.
+  pacer_.BeginRound();
+  backlog_ = {};
+  backlog_.item_count = 2000;
+  state_.head.mutable_round()->set_number(1);
+  pacer_.RecordBacklogChange();
+  RunReadyTasks();
+  EXPECT_EQ(admitted_names_.back(), "last of the burst");
+  backlog_ = {};
+  RunReadyTasks();
+  EXPECT_EQ(admitted_names_.back(), "ordinary");
+}
+
+TEST_F(WritePacerTest, ABulkWriteOfNearIdenticalItemsIsExemptOnlyOnce) {
+  for (int index = 0; index < 6; ++index) StartWrite("bulk", 50'000, 0, 50'000);
+  // The third write exhausts the exemption. Its other items pass as the only unfinished paced ones.
+  for (size_t expected_count = 3; expected_count <= 6; ++expected_count) {
+    EXPECT_EQ(admitted_names_.size(), expected_count);
+    pacer_.BeginRound();
+    backlog_ = {};
+    pacer_.RecordBacklogChange();
     RunReadyTasks();
   }
 }

@@ -164,10 +164,9 @@ void PostingStripe::CompactLog() {
   postings_ = std::move(output);
 }
 
-bool PostingStripe::FindPostings(const IdFilter& items, std::span<const uint64_t> members,
+bool PostingStripe::ProbeBuckets(std::span<const uint64_t> members, size_t max_count,
                                  std::vector<Posting>& matches) const {
-  const size_t max_match_count = matches.size() + GetPostingCount() + GetLogSize();
-  for (size_t index = 0; GetPostingCount() > 0; ++index) {
+  for (size_t index = 0;; ++index) {
     CountIterationAndYield();
     index = FindCandidate(members, index, bucket_offsets_.data(), postings_.data(), bucket_bits_);
     if (index == members.size()) break;
@@ -178,8 +177,34 @@ bool PostingStripe::FindPostings(const IdFilter& items, std::span<const uint64_t
       const uint32_t slot = postings_[offset] ^ (hash << bucket_bits_);
       if (slot >> bucket_bits_ == 0) matches.push_back({slot, id});
     }
-    if (matches.size() > max_match_count) return false;
+    if (matches.size() > max_count) return false;
   }
+  return true;
+}
+
+bool PostingStripe::ScanPostings(const IdFilter& items, uint32_t stripe_index, size_t max_count,
+                                 std::vector<Posting>& matches) const {
+  for (uint32_t bucket = 0; bucket + 1 < bucket_offsets_.size(); ++bucket) {
+    CountIterationAndYield();
+    const uint32_t high_bits = stripe_index << (32 - kStripeBits) | bucket << (32 - bucket_bits_);
+    for (uint32_t offset = bucket_offsets_[bucket]; offset < bucket_offsets_[bucket + 1]; ++offset) {
+      for (const uint64_t id : items.GetMembers(high_bits | postings_[offset] >> bucket_bits_))
+        matches.push_back({postings_[offset] & ((1U << bucket_bits_) - 1), id});
+      if (matches.size() > max_count) return false;
+    }
+  }
+  return true;
+}
+
+bool PostingStripe::FindPostings(const IdFilter& items, std::span<const uint64_t> members,
+                                 std::vector<Posting>& matches) const {
+  const size_t max_match_count = matches.size() + GetPostingCount() + GetLogSize();
+  // Both sides are sorted by hash, and the smaller one drives the search.
+  const bool is_within_limit =
+      members.size() < GetPostingCount()
+          ? ProbeBuckets(members, max_match_count, matches)
+          : ScanPostings(items, GetStripeIndex(HashItemId(members.front())), max_match_count, matches);
+  if (!is_within_limit) return false;
   std::vector<uint32_t> log_indices;
   items.FindHashes(log_hashes_, log_indices);
   for (const uint32_t index : log_indices) {

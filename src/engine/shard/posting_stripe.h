@@ -32,12 +32,17 @@ class PostingStripe {
   void CompactLog();
 
   // Appends the pairs whose hashes are those of `members`, including pairs with a logged removal. `members`
-  // are the members of `items` that belong to this stripe. Returns false if colliding hashes yield more pairs
-  // than the stripe holds.
+  // are the members of `items` that belong to this stripe, at least one. Returns false if colliding hashes
+  // yield more pairs than the stripe holds.
   bool FindPostings(const IdFilter& items, std::span<const uint64_t> members,
                     std::vector<Posting>& matches) const;
 
  private:
+  // These two search the array: for each member's bucket, or each posting in `items`. They return false once
+  // `matches` exceeds `max_count`.
+  bool ProbeBuckets(std::span<const uint64_t> members, size_t max_count, std::vector<Posting>& matches) const;
+  bool ScanPostings(const IdFilter& items, uint32_t stripe_index, size_t max_count,
+                    std::vector<Posting>& matches) const;
   // Returns the log in ascending order, each element as hash << 32 | change, and clears it.
   std::vector<uint64_t> TakeSortedLog();
   // Encodes the array for `bucket_bits`, if that is more than bucket_bits_.

@@ -8,8 +8,6 @@
 namespace snapknn::engine {
 namespace {
 
-// Reading one list costs about as much as this many lookups in the table (journal/design/removals.md).
-constexpr size_t kLookupsPerList = 24;
 // Scanning one logged change costs about as much as copying this many postings.
 constexpr int64_t kCreditPerScannedChange = 1;
 // This is the fixed cost of a compaction.
@@ -52,7 +50,6 @@ void ReverseTable::CompactStripes() {
 std::optional<std::vector<Posting>> ReverseTable::FindPostings(const IdFilter& items, uint32_t slot_count,
                                                                ListScanner scan_lists, size_t max_count) {
   if (items.GetMembers().empty()) return std::vector<Posting>();
-  if (items.GetMembers().size() > kLookupsPerList * slot_count) return std::nullopt;
   ParallelRunner serial_runner;
   BuildTable(scan_lists, serial_runner);
   const auto get_stripe_index = [](uint64_t id) { return PostingStripe::GetStripeIndex(HashItemId(id)); };

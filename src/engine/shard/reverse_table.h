@@ -33,7 +33,8 @@ class ReverseTable {
 
   // Returns, in ascending order of the slot, pairs that include every list entry that is a member of `items`.
   // Pairs may repeat. The slots are below `slot_count`. Builds the table if necessary. Returns nothing if
-  // the caller should read all lists instead: if that is faster, or if the pairs would exceed `max_count`.
+  // the caller should read all lists instead: if hashes collide too often, or if the pairs would exceed
+  // `max_count`.
   std::optional<std::vector<Posting>> FindPostings(const IdFilter& items, uint32_t slot_count,
                                                    ListScanner scan_lists, size_t max_count = SIZE_MAX);
 

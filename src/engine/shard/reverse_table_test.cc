@@ -92,6 +92,25 @@ TEST(ReverseTableTest, DropsRemovedEntriesOfALargeTableWithoutReadingTheLists) {
   EXPECT_EQ(count_true_postings(kEntryCount / 2 - 1000), 2000);
 }
 
+TEST(ReverseTableTest, FindsOnlyTheAffectedListsHoweverManyItemsAreRemoved) {
+  constexpr uint32_t kSlotCount = 100;
+  constexpr uint64_t kListLength = 80;
+  const auto scan_lists = [&](ReverseTable::ListVisitor visit) {
+    std::vector<uint64_t> ids(kListLength);
+    for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
+      std::iota(ids.begin(), ids.end(), slot * kListLength);
+      visit(slot, ids);
+    }
+  };
+  for (const size_t removal_count : {3000, 100'000}) {
+    std::vector<uint64_t> ids(removal_count);
+    std::iota(ids.begin(), ids.end(), (kSlotCount - 10) * kListLength);
+    const auto postings = ReverseTable().FindPostings(IdFilter(ids), kSlotCount, scan_lists).value();
+    EXPECT_EQ(postings.size(), 10 * kListLength);
+    for (const Posting& posting : postings) EXPECT_EQ(posting.slot, posting.item_id / kListLength);
+  }
+}
+
 TEST(ReverseTableTest, RequestsAScanIfAllHashesCollide) {
   constexpr uint64_t kInverseMultiplier = 0xf1de83e19937733d;
   std::vector<uint64_t> ids;

@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "engine/steps/shard_merger.h"
+#include "index/burst_index.h"
 
 namespace snapknn::engine {
 namespace {
@@ -44,11 +45,16 @@ void MatchBurst(StepContext& context, const MergeInput& input, std::map<uint32_t
   if (mergers.empty()) return;
   // An index of the burst alone has no older items and no spilled vectors. It pays once the searches read
   // more vectors than it has.
-  const bool has_own_index = user_count * context.policy.GetMaxHotLength() > input.new_hot_items.GetSize();
-  index::VersionedItemIndex burst(context.space);
-  if (has_own_index) burst.InsertItems(ViewItems(input.new_hot_items), context.runner);
+  std::optional<index::BurstIndex> burst;
+  const size_t item_count = input.new_hot_items.GetSize();
+  if (item_count < std::min(user_count * context.policy.GetMaxHotLength(), index::BurstIndex::kMaxUsefulSize))
+    burst.emplace(context.space, ViewItems(input.new_hot_items));
+  const auto search_burst = [&](std::span<const index::ItemQuery> queries) {
+    return burst ? burst->SearchItems(queries, context.stop)
+                 : input.hot_items.SearchCurrent(queries, context.runner, context.stop);
+  };
   context.runner.RunTasks(mergers.size(), [&](size_t index) {
-    mergers[index]->MatchBurst(has_own_index ? burst : input.hot_items);
+    mergers[index]->MatchBurst(search_burst);
     mergers[index]->RepairLists();
   });
 }

@@ -157,26 +157,24 @@ void ShardMerger::ApplyLimits(std::vector<UserHit> limits) {
   }
 }
 
-void ShardMerger::MatchBurst(const index::VersionedItemIndex& burst) {
+void ShardMerger::MatchBurst(HotSearch search_burst) {
   CountProbe("hot_burst");
-  AddHotItems(burst, burst_slots_.ListSlots(), /*is_repair=*/false);
+  AddHotItems(search_burst, burst_slots_.ListSlots(), /*is_repair=*/false);
 }
 
-void ShardMerger::AddHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots,
-                              bool is_repair) {
+void ShardMerger::AddHotItems(HotSearch search_items, std::span<const Slot> slots, bool is_repair) {
   constexpr size_t kMinBatchSize = 48;
   const size_t batch_size =
       std::max(kMinBatchSize,
                context_.GetTaskRowCount(context_.GetQueryBytes(context_.policy.GetMaxHotLength()), 4096));
   while (!slots.empty() && !context_.stop.stop_requested()) {
     const size_t count = shard_.CountSearchableSlots(slots, batch_size);
-    SearchHotItems(items, slots.first(count), is_repair);
+    SearchHotItems(search_items, slots.first(count), is_repair);
     slots = slots.subspan(count);
   }
 }
 
-void ShardMerger::SearchHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots,
-                                 bool is_repair) {
+void ShardMerger::SearchHotItems(HotSearch search_items, std::span<const Slot> slots, bool is_repair) {
   const std::vector<float> vectors = users_.ReadVectors(slots);
   const uint32_t limit = context_.policy.GetMaxHotLength();
   std::vector<std::vector<uint64_t>> excluded_ids(slots.size());
@@ -190,8 +188,7 @@ void ShardMerger::SearchHotItems(const index::VersionedItemIndex& items, std::sp
                        .excluded_ids = excluded_ids[index]});
   };
   users_.VisitSlots(slots, add_query, kListBoundsBytes);
-  const std::vector<std::vector<Neighbor>> hits =
-      context_.CountPairs(items.SearchCurrent(queries, context_.runner, context_.stop)).hits;
+  const std::vector<std::vector<Neighbor>> hits = context_.CountPairs(search_items(queries)).hits;
   users_.VisitSlots(slots, [&](size_t index) {
     if ((!is_repair && hits[index].empty()) || ResetIfBeyondQuota(slots[index])) return;
     const PinnedList old_list = users_.ReadList(slots[index]);
@@ -210,7 +207,10 @@ void ShardMerger::RepairLists() {
     const PinnedList list = users_.ReadList(slot);
     if (!policy.IsProven(list) && list.GetHotBound() != kUnbounded) repaired_slots.push_back(slot);
   }
-  AddHotItems(hot_items_, repaired_slots, /*is_repair=*/true);
+  const auto search_items = [&](std::span<const index::ItemQuery> queries) {
+    return hot_items_.SearchCurrent(queries, context_.runner, context_.stop);
+  };
+  AddHotItems(search_items, repaired_slots, /*is_repair=*/true);
 
   uint64_t refill_count = 0;
   for (const Slot slot : slots) {

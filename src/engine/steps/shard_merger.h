@@ -10,6 +10,9 @@ struct UserHit {
   Neighbor neighbor;
 };
 
+// Searches some or all hot items.
+using HotSearch = absl::FunctionRef<index::SearchResult(std::span<const index::ItemQuery>)>;
+
 // The methods must be called in the order of their declarations.
 class ShardMerger {
  public:
@@ -27,8 +30,8 @@ class ShardMerger {
   void ApplyLimits(std::vector<UserHit> limits);
   // Returns how many ready users got index::kBurstMarker instead of their hits among the new hot items.
   size_t CountBurstUsers() const { return burst_slots_.ListSlots().size(); }
-  // Searches `burst` for those users. It has all new hot items, and may have older ones.
-  void MatchBurst(const index::VersionedItemIndex& burst);
+  // Calls `search_burst` for those users. It covers all new hot items, and may cover older ones.
+  void MatchBurst(HotSearch search_burst);
   // Completes unproven lists from the hot items where that is enough, and marks the other users as pending.
   void RepairLists();
 
@@ -41,8 +44,8 @@ class ShardMerger {
   void FindRemovedIndices(const ListView& list, std::span<const Posting> postings);
   void FindAddedEntries(uint64_t user_id, const ListView& list, std::span<const UserHit> hits);
   // With `is_repair`, the search covers each whole ball and replaces the hot bound.
-  void AddHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots, bool is_repair);
-  void SearchHotItems(const index::VersionedItemIndex& items, std::span<const Slot> slots, bool is_repair);
+  void AddHotItems(HotSearch search_items, std::span<const Slot> slots, bool is_repair);
+  void SearchHotItems(HotSearch search_items, std::span<const Slot> slots, bool is_repair);
   // Replaces `old_list` with the trimmed `list`. The ascending `hot_entries` are known to be hot.
   void StoreList(Slot slot, const ListView& old_list, NeighborList list,
                  std::span<const Neighbor> hot_entries = {});

@@ -23,7 +23,8 @@ void WriteAdmission::SetAllowance(const pb::RowCounts& allowance) {
 
 bool WriteAdmission::TakeAllowance(const pb::RowCounts& rows) {
   if (runtime_.GetMonotonicTime() >= allowance_end_) allowance_.Clear();
-  if (!AreRowCountsWithin(rows, allowance_)) return false;
+  // The pacer would count a burst's items as ordinary ones if it did not admit them itself.
+  if (rows.burst_item_count() > 0 || !AreRowCountsWithin(rows, allowance_)) return false;
   SubtractRowCounts(allowance_, rows);
   return true;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 
+#include "node/write/burst_detector.h"
 #include "node/write/write_admission.h"
 
 namespace snapknn::node {
@@ -50,6 +51,7 @@ class WriteBatcher {
   engine::Engine& engine_;
   CoordinatorLink& link_;
   const uint64_t writer_id_;
+  BurstDetector burst_detector_{space_};
   WriteAdmission admission_{runtime_, link_, failure_timeout_};
 
   std::deque<PendingWrite> queue_;

@@ -1,0 +1,26 @@
+# A flat scan for a burst's fans
+
+No bound prunes near-identical items, so the general index only adds overhead to a fan's search. `BurstIndex` divides a burst into topics, stores exact copies once,
+and scans each topic's codes with the existing filters. A prototype with its own AVX-512 loop covered only `l2` and one topic, and needed a fallback.
+
+## Proof
+
+Let c be the topic's mean, r = item - c and q = user - c. Under `cosine`, both have length 1 first, and under `inner_product` the user is scaled to about the length of c.
+The key b - 2 q.r is then an increasing linear function of the distance, with b = |r|^2, or b = -2 c.r under `inner_product`. A margin of 4e-12 of the largest term covers all
+rounding in double precision. With the codes Q and R and their errors e_q and e_r, |q.r - Q.R| <= |q| e_r + e_q |R|. The thresholds add this bound, and 16 units for float32.
+
+The rows are in random order, so a prefix predicts the last hit's key. The scan drops rows beyond that guess. If the exact hits end beyond it, the query is scanned again without a guess.
+
+## Measurement
+
+`index_benchmark`, µs per fan for 82 hits, `avx512_vnni` on a busy AMD EPYC, one run each. A repeat of the first flat figure gave 32.
+
+| Burst | General index | Flat |
+|---|---|---|
+| 50,000 items: `l2`, `inner_product`, `cosine` | 45, 47, 49 | 30, 19, 42 |
+| 50, 500, 5,000, 250,000 items | 9, 27, 40, 91 | 3, 7, 11, 81 |
+| Spread 0.05, 0.3 | 48, 46 | 28, 25 |
+| 2, 30, 500 topics | 46, 24, 16 | 22, 14, **31** |
+| Copies of 8 vectors | 9 | 1 |
+
+Hundreds of small topics are slower, because they share one array. A profile gives about a third of the search to the filter, a quarter to the exact scores and a seventh to the estimates.

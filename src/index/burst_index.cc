@@ -1,0 +1,67 @@
+#include "index/burst_index.h"
+
+#include "base/error.h"
+#include "base/scheduling.h"
+#include "index/burst_scan.h"
+
+namespace snapknn::index {
+
+BurstIndex::BurstIndex(Space space, ItemSpan items, const kernel::FilterKernel& kernel)
+    : space_(space), kernel_(kernel), items_(items) {
+  for (std::vector<uint32_t>& indices : FindBurstTopics(space, items_.GetVectors()))
+    topics_.emplace_back(space, kernel.row_limits, items_.GetVectors(), std::move(indices));
+  if (space.metric != Metric::kInnerProduct) return;
+  sorted_ids_.assign(items.ids.begin(), items.ids.end());
+  std::ranges::sort(sorted_ids_);
+}
+
+size_t BurstIndex::FindNearestTopic(const float* user) const {
+  if (topics_.size() == 1) return 0;
+  std::vector<double> offset(space_.dimension);
+  std::pair<double, size_t> nearest(kUnbounded.distance, 0);
+  for (size_t index = 0; index < topics_.size(); ++index) {
+    const TopicQuery mapping = topics_[index].MapUser(user, offset);
+    nearest = std::min(nearest, {-mapping.key_offset / mapping.key_factor, index});
+  }
+  return nearest.second;
+}
+
+std::vector<Neighbor> BurstIndex::ListLowestIds(const ItemQuery& query) const {
+  const double distance = ComputeDistance(space_, query.vector, items_.GetVectors().front());
+  std::vector<Neighbor> hits;
+  for (const uint64_t id : sorted_ids_) {
+    if (hits.size() == query.limit || Neighbor{distance, id} > query.bound) break;
+    if (!query.ExcludesItem(id)) hits.push_back({distance, id});
+  }
+  return hits;
+}
+
+SearchResult BurstIndex::SearchItems(std::span<const ItemQuery> queries, const std::stop_token& stop) const {
+  BurstSearch search{
+      kernel_, queries, stop, {space_, items_}, {std::vector<std::vector<Neighbor>>(queries.size())}};
+  std::vector<std::vector<uint32_t>> queries_by_topic(topics_.size());
+  for (uint32_t index = 0; index < queries.size(); ++index) {
+    CountIterationAndYield();
+    const ItemQuery& query = queries[index];
+    SNAPKNN_CHECK(!query.after.has_value());
+    if (space_.metric == Metric::kInnerProduct &&
+        std::all_of(query.vector, query.vector + space_.dimension, [](float value) { return value == 0; })) {
+      search.result.hits[index] = ListLowestIds(query);
+    } else {
+      queries_by_topic[FindNearestTopic(query.vector)].push_back(index);
+    }
+  }
+  // The hits of a user's nearest topic usually exclude the other topics.
+  for (size_t topic = 0; topic < topics_.size(); ++topic)
+    SearchBurstTopic(topics_[topic], queries_by_topic[topic], search);
+  for (size_t topic = 0; topic < topics_.size(); ++topic) {
+    std::vector<uint32_t> indices;
+    for (size_t other = 0; other < topics_.size(); ++other) {
+      if (other != topic) std::ranges::copy(queries_by_topic[other], std::back_inserter(indices));
+    }
+    SearchBurstTopic(topics_[topic], indices, search);
+  }
+  return std::move(search.result);
+}
+
+}  // namespace snapknn::index

@@ -1,0 +1,38 @@
+// Ranks the new hot items of one round for many users. No bound prunes near-identical items, so each topic is
+// a flat array of codes, and a user scans all codes of the topics that reach into its bound.
+#pragma once
+
+#include "index/ball_matcher.h"
+#include "index/burst_topic.h"
+#include "index/item_search.h"
+
+namespace snapknn::index {
+
+class BurstIndex {
+ public:
+  // From this many items on, a VersionedItemIndex is as fast for one topic, and much faster for unrelated
+  // items.
+  static constexpr size_t kMaxUsefulSize = 262'144;
+
+  // `items` must not be empty, and its vectors must outlive the index.
+  BurstIndex(Space space, ItemSpan items,
+             const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel());
+
+  // Runs on the calling thread, and calls may run concurrently. No query may have an `after` key. After a
+  // stop, the hits are incomplete.
+  SearchResult SearchItems(std::span<const ItemQuery> queries, const std::stop_token& stop = {}) const;
+
+ private:
+  // Returns the index of the topic whose center has the best score.
+  size_t FindNearestTopic(const float* user) const;
+  // Answers a query for which all items have the same score.
+  std::vector<Neighbor> ListLowestIds(const ItemQuery& query) const;
+
+  Space space_;
+  const kernel::FilterKernel& kernel_;
+  DistinctItems items_;
+  std::vector<BurstTopic> topics_;
+  std::vector<uint64_t> sorted_ids_;  // Only Metric::kInnerProduct needs them, for zero users.
+};
+
+}  // namespace snapknn::index

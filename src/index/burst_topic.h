@@ -1,0 +1,71 @@
+// The 8-bit codes of one topic of a burst, and the bounds on their errors.
+// journal/design/burst-search.md has the proof.
+#pragma once
+
+#include "index/aligned_vector.h"
+#include "index/join.h"
+#include "kernel/quantize.h"
+
+namespace snapknn::index {
+
+// Divides `vectors` into groups of near-identical ones, followed by at most one group of all others. Returns
+// the indices of each group in a pseudorandom order. The division affects only the time of a search.
+std::vector<std::vector<uint32_t>> FindBurstTopics(Space space, std::span<const float* const> vectors);
+
+// A user in the coordinates of one topic. The key of a pair is bias(item) - 2 dot(user offset, item offset),
+// and is an increasing linear function of its distance under every metric.
+struct TopicQuery {
+  // No item whose canonical distance is at most `distance` has a larger key.
+  double GetMaxKey(double distance) const { return key_factor * distance + key_offset; }
+
+  double key_factor;
+  double key_offset;
+  double min_key;        // No item of the topic has a smaller key.
+  double offset_length;  // This is the length of the user's offset.
+};
+
+// A row is one of the topic's vectors, as its offset from their mean.
+struct BurstTopic {
+  // The rows are the elements of `vectors` at `indices`, which must not be empty.
+  BurstTopic(Space vector_space, kernel::CodeLimits limits, std::span<const float* const> vectors,
+             std::vector<uint32_t> indices);
+
+  size_t GetBlockCount() const { return tolerances.size() / kernel::kBlockRowCount; }
+  // Writes the user's offset, which has space.dimension components.
+  TopicQuery MapUser(const float* user, std::span<double> offset) const;
+
+  Space space;
+  kernel::PointShape shape;
+  std::vector<uint32_t> vector_indices;  // By row.
+  std::vector<double> center;
+  double center_length = 0;
+  double radius = 0;  // No row is longer.
+  double min_bias = 0;
+  double max_bias_magnitude = 0;
+  double row_scale = 0;
+  // These two upper bounds are in units of row_scale.
+  double max_code_length = 0;
+  double max_code_error = 0;
+  AlignedVector<uint32_t> codes;  // The layout is [block][word][row].
+  // Each is -bias / max_bias_magnitude. The rows that pad the last block have minus infinity.
+  AlignedVector<float> tolerances;
+};
+
+// Returns the smallest scale that keeps the codes of `offset` within `limits`. `length` is that of `offset`.
+double FindMinScale(kernel::PointShape shape, std::span<const double> offset, double length,
+                    kernel::CodeLimits limits);
+
+// An offset in units of a scale, as the input of the kernel's quantization with a scale of 1. Dividing in
+// double precision keeps vectors of any magnitude within the range of float.
+class ScaledOffset {
+ public:
+  ScaledOffset(kernel::PointShape shape, std::span<const double> offset, double scale);
+
+  kernel::Residual GetResidual() const;
+
+ private:
+  kernel::PointShape shape_;
+  std::array<float, kernel::kMaxPointWidth> values_;
+};
+
+}  // namespace snapknn::index
