@@ -24,3 +24,12 @@ The rows are in random order, so a prefix predicts the last hit's key. The scan 
 | Copies of 8 vectors | 9 | 1 |
 
 Hundreds of small topics are slower, because they share one array. A profile gives about a third of the search to the filter, a quarter to the exact scores and a seventh to the estimates.
+
+Three one-thread nodes with 158,000 fans, requested snapshots and verified lists, one run each on the same busy machine:
+
+| Burst | Core-seconds: release 0.5.1, flat | Lag in s: release 0.5.1, flat |
+|---|---|---|
+| `viral` | 11.8, 7.4 | 4.0, 2.6 |
+| `viral-loose` | 14.1, 10.5 | 5.0, 3.6 |
+| `viral-two-topics` | 9.8, 6.8 | 3.2, 2.3 |
+| `viral-duplicates` | 5.3, 4.1 | 1.9, 1.4 |
