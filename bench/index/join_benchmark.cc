@@ -54,6 +54,7 @@ struct RunOptions {
   std::vector<size_t> thread_counts = {1};
   std::vector<size_t> batch_counts = {1};
   size_t snapshot_count = 1;
+  size_t initial_user_count = 0;
   uint64_t cache_budget_bytes = UINT64_MAX;
   IndexTuning tuning;
 };
@@ -145,6 +146,7 @@ class NodeBenchmark {
 
   // Returns the users of one round of the initial join.
   size_t CountInitialUsers() const {
+    if (options_.initial_user_count > 0) return options_.initial_user_count;
     const sizing::NodeWorkloadOptions& size = workload_.GetOptions();
     return std::min(size.user_count, size_t{Tuning().searches_per_round} * std::max(size.node_count, 4U));
   }
@@ -263,6 +265,8 @@ int RunBenchmark(int argc, char** argv) {
       ->check(CLI::PositiveNumber)
       ->delimiter(',');
   app.add_option("--snapshots", options.snapshot_count, "Runs of the phases");
+  app.add_option("--initial-users", options.initial_user_count,
+                 "Users of the cluster in the phase `initial` (0: one round)");
   app.add_option("--cache-budget", options.cache_budget_bytes, "Bytes of vectors that stay in memory");
   app.add_option("--refit-turnover", options.tuning.max_turnover,
                  "Insertions per row after which an index is refitted");
@@ -293,7 +297,8 @@ int RunBenchmark(int argc, char** argv) {
   for (const size_t thread_count : options.thread_counts) {
     ThreadPool pool(thread_count);
     for (const size_t batch_count : options.batch_counts) {
-      fmt::print("{} threads, {} batches\n", thread_count, batch_count);
+      fmt::print("{} threads, {} batches, kernel {}\n", thread_count, batch_count,
+                 kernel::GetDefaultFilterKernel().name);
       for (size_t snapshot = 0; snapshot < options.snapshot_count; ++snapshot)
         benchmark.MeasurePhases(pool, batch_count);
     }

@@ -17,6 +17,10 @@ constexpr LinearCost kBlockCallCost{30, 30};
 constexpr LinearCost kStripQueryCost{1, 0.75F};
 constexpr LinearCost kEstimateQueryCost{40, 3};
 constexpr LinearCost kStripCallCost{150, 20};
+// The word count of these two is rounded up to whole tiles. A single tile per query is cheaper than each of
+// several, because the rows then stay in registers. journal/design/amx-filter.md has the measurements.
+constexpr LinearCost kTileQueryCost{-3.8F, 0.7F};
+constexpr LinearCost kTileCallCost{250, 30};
 
 constexpr size_t kAveragedSampleCount = 32;
 constexpr size_t kSampleIntervalStep = 1024;
@@ -38,6 +42,10 @@ void CascadePlanner::AddSample(const kernel::LevelValues& pass_rates) {
   const auto get_cost = [&](LinearCost cost, size_t level) {
     return cost.constant + cost.per_word * static_cast<float>(shape_.GetWordCount(level));
   };
+  const auto get_tile_cost = [&](LinearCost cost, size_t level) {
+    const size_t tile_count = (shape_.GetWordCount(level) - 1) / kernel::kTileWordCount + 1;
+    return cost.constant + cost.per_word * static_cast<float>(tile_count * kernel::kTileWordCount);
+  };
   // The cheapest way to finish a block after each level. A next level of level_count estimates the pairs.
   struct Route {
     float cost;
@@ -45,6 +53,7 @@ void CascadePlanner::AddSample(const kernel::LevelValues& pass_rates) {
   };
   std::array<Route, kernel::kMaxLevelCount> routes;
   Route first_route{std::numeric_limits<float>::infinity(), 0};
+  Route first_tile_route = first_route;
   for (size_t level = level_count; level-- > 0;) {
     const float queries_per_strip = queries_per_block * mean_pass_rates_[level];
     const auto get_strip_cost = [&](LinearCost query_cost, size_t next_level) {
@@ -59,10 +68,25 @@ void CascadePlanner::AddSample(const kernel::LevelValues& pass_rates) {
     const float cost = queries_per_block * get_cost(kBlockQueryCost, level) +
                        get_cost(kBlockCallCost, level) + routes[level].cost;
     if (cost < first_route.cost) first_route = {cost, level};
+    const float tile_cost = queries_per_block * get_tile_cost(kTileQueryCost, level) +
+                            get_tile_cost(kTileCallCost, level) + routes[level].cost;
+    if (tile_cost < first_tile_route.cost) first_tile_route = {tile_cost, level};
   }
-  cascade_.clear();
-  for (size_t level = first_route.next_level; level < level_count; level = routes[level].next_level)
-    cascade_.push_back(level);
+  const auto list_levels = [&](Route route) {
+    Cascade cascade;
+    for (size_t level = route.next_level; level < level_count; level = routes[level].next_level)
+      cascade.push_back(level);
+    return cascade;
+  };
+  cascade_ = list_levels(first_route);
+  tile_cascade_ = list_levels(first_tile_route);
+  // Tiles cost more per call and less per query, so they pay from some number of queries on.
+  const float extra_call_cost = get_tile_cost(kTileCallCost, first_tile_route.next_level) -
+                                get_cost(kBlockCallCost, first_route.next_level);
+  const float saving_per_query =
+      (first_route.cost - first_tile_route.cost + extra_call_cost) / queries_per_block;
+  min_tile_query_count_ =
+      saving_per_query > 0 ? extra_call_cost / saving_per_query : std::numeric_limits<float>::infinity();
 }
 
 }  // namespace snapknn::index

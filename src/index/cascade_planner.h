@@ -17,6 +17,12 @@ class CascadePlanner {
 
   // The cascade is empty until the first sample.
   const Cascade& GetCascade() const { return cascade_; }
+  // This cascade starts with FilterKernel::filter_block_by_tiles.
+  const Cascade& GetTileCascade() const { return tile_cascade_; }
+  // Returns whether the tile cascade is the cheaper one for a block that `query_count` queries reach.
+  bool PrefersTiles(size_t query_count) const {
+    return static_cast<float>(query_count) >= min_tile_query_count_;
+  }
 
   // Counts the queries that reach a block, and returns whether to sample this block.
   bool CountQueries(size_t query_count) {
@@ -29,6 +35,8 @@ class CascadePlanner {
  private:
   kernel::PointShape shape_;
   Cascade cascade_;
+  Cascade tile_cascade_;
+  float min_tile_query_count_ = 0;
   kernel::LevelValues mean_pass_rates_ = {};
   size_t sample_count_ = 0;
   size_t unsampled_block_count_ = 0;

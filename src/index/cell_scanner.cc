@@ -1,5 +1,7 @@
 #include "index/cell_scanner.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <numeric>
 
 #include "base/scheduling.h"
@@ -46,6 +48,9 @@ CellScanner::CellScanner(const CodeGeneration& codes, const QueryPoints& batch, 
 
 void CellScanner::ScanSubtrees(const Cell& cell, std::span<const uint32_t> queries,
                                std::span<const Subtree> subtrees) {
+  const absl::Cleanup release_tiles = [&] {
+    if (kernel_.release_tiles != nullptr) kernel_.release_tiles();
+  };
   while (!queries.empty() && !stop_.stop_requested()) {
     const size_t count = DivideEvenly(queries.size(), kSortedQueryCount);
     SortQueriesByScale(cell, queries.first(count));
@@ -175,15 +180,21 @@ size_t CellScanner::ScanBlock(const CodeBlock& block, QueryList list) {
   scanned_pair_count_ += list.size * std::popcount(block.visible_columns[view_]);
   const float extra_reach = chunk_.ComputeExtraReach(block.box);
   if (planner_->CountQueries(list.size)) SampleFilters(block, list, extra_reach);
-  const Cascade& cascade = planner_->GetCascade();
+  const bool uses_tiles = kernel_.filter_block_by_tiles != nullptr && planner_->PrefersTiles(list.size);
+  const Cascade& cascade = uses_tiles ? planner_->GetTileCascade() : planner_->GetCascade();
   const float* tolerances = sink_.GetRowTolerances(block);
   std::array<QueryList, kStripCount> lists;
   for (size_t strip = 0; strip < kStripCount; ++strip)
     lists[strip].indices = &strip_lists_[strip * chunk_.GetCapacity()];
 
   prefetcher_.PrefetchWords(4);
-  kernel_.filter_block(chunk_.CreateBlockTest(block, tolerances, extra_reach, cascade.front()), list,
-                       lists.data());
+  if (uses_tiles) {
+    kernel_.filter_block_by_tiles(chunk_.CreateStripTest(block, tolerances, extra_reach, cascade.front()),
+                                  list, lists.data());
+  } else {
+    kernel_.filter_block(chunk_.CreateBlockTest(block, tolerances, extra_reach, cascade.front()), list,
+                         lists.data());
+  }
   for (size_t stage = 1;; ++stage) {
     if (std::ranges::none_of(lists, &QueryList::size)) return shape_.GetWordCount(cascade[stage - 1]);
     if (stage == cascade.size()) break;

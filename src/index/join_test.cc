@@ -9,6 +9,7 @@
 #include "index/ball_index.h"
 #include "index/versioned_item_index.h"
 #include "testing/test_vectors.h"
+#include "testing/tile_model.h"
 
 namespace snapknn::index::join_test {
 namespace {
@@ -83,7 +84,7 @@ void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, u
   }
 
   static ThreadPool pool(2);
-  for (const kernel::FilterKernel& kernel : kernel::ListFilterKernels()) {
+  for (const kernel::FilterKernel& kernel : kernel::ListTestedKernels()) {
     SCOPED_TRACE(kernel.name);
     VersionedItemIndex item_index(space, row_store::GetUnlimitedRowCache(), kernel, tuning);
     FillIndex(
@@ -126,6 +127,9 @@ TEST_P(JoinTest, EqualsBruteForce) {
   // Large enough for many cells and a rotation.
   CheckJoin({37, metric}, static_cast<Shape>(shape), 80, 9500, ++seed);
   CheckJoin({37, metric}, static_cast<Shape>(shape), 9500, 100, ++seed);
+  // Enough queries in both directions for the tile filter, with one step and with several.
+  for (const uint32_t dimension : {64, 200})
+    CheckJoin({dimension, metric}, static_cast<Shape>(shape), 300, 300, ++seed);
 }
 
 TEST_P(JoinTest, EqualsBruteForceInRotatedCells) {
@@ -141,6 +145,28 @@ TEST_P(JoinTest, EqualsBruteForceInRotatedCells) {
   // Lengths that span many magnitudes leave no separate groups.
   if (shape == kUnevenNorms && metric != Metric::kCosine) return;
   EXPECT_GT(GetProbeCounts()["cell_rotated"], initial_count);
+}
+
+// Tiles pay only for blocks that many queries reach.
+TEST(JoinTileTest, UsesTilesForLargeBatchesAndReleasesThem) {
+  const Space space{64, Metric::kL2};
+  std::mt19937 generator(1);
+  std::vector<float> vectors(size_t{2000} * space.dimension);
+  std::ranges::generate(vectors, [&] { return std::normal_distribution<float>()(generator); });
+  ParallelRunner runner;
+  VersionedItemIndex index(space, row_store::GetUnlimitedRowCache(), kernel::GetModelKernel());
+  index.InsertItems({CreateIds(2000), vectors}, runner);
+  for (const size_t query_count : {1, 4, 500}) {
+    const uint64_t initial_count = kernel::TileModel::GetForThread().GetProductCount();
+    const JoinResult result =
+        index.SearchBalls({CreateIds(query_count), std::span(vectors).first(query_count * space.dimension),
+                           std::vector(query_count, kUnbounded)},
+                          {1, runner});
+    ASSERT_EQ(result.hits.size(), query_count);
+    for (const Hit& hit : result.hits) EXPECT_EQ(hit.neighbor.item_id, hit.user_id);
+    EXPECT_EQ(kernel::TileModel::GetForThread().GetProductCount() > initial_count, query_count == 500);
+    EXPECT_FALSE(kernel::TileModel::GetForThread().IsConfigured());
+  }
 }
 
 // Rows of one kind that change in small steps, so that cells have holes, unsorted rows and sorts.
@@ -183,7 +209,7 @@ void CheckJoinWhileRowsChange(Metric metric, int shape, const IndexTuning& tunin
   const Space space{20, metric};
   VectorGenerator generator(static_cast<Shape>(shape), space.dimension, shape);
   const kernel::FilterKernel& kernel =
-      kernel::ListFilterKernels()[shape % kernel::ListFilterKernels().size()];
+      kernel::ListTestedKernels()[shape % kernel::ListTestedKernels().size()];
   ParallelRunner runner;
   VersionedItemIndex items(space, row_store::GetUnlimitedRowCache(), kernel, tuning);
   BallIndex balls(space, row_store::GetUnlimitedRowCache(), kernel, tuning);

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace snapknn::kernel {
 
@@ -20,6 +21,8 @@ constexpr size_t kBoxWordCount = kBoxWidth / kCodesPerWord;
 constexpr uint8_t kCodeOffset = 128;
 constexpr uint32_t kWordOffset = kCodeOffset * 0x01010101U;
 constexpr size_t kMaxPointWidth = 1024;
+// One product of matrix tiles covers this many words.
+constexpr size_t kTileWordCount = 16;
 constexpr size_t kMaxListSize = 4096;
 // A kernel may read and write this many entries after the end of a list or of a column.
 constexpr size_t kListPadding = 16;
@@ -111,9 +114,18 @@ struct FilterKernel {
   // Writes the passing pairs of `strip`, and returns their number.
   size_t (*estimate_pairs)(const CodeTest& test, const FineCodes& fine_codes, size_t strip, QueryList list,
                            PairEstimates output);
+  // These are null unless the CPU multiplies matrix tiles. The first works like filter_block, but needs the
+  // layout [query][word]. It reads word_count words per query, rounded up to kTileWordCount, and ignores the
+  // excess. A thread calls the second after a scan.
+  void (*filter_block_by_tiles)(const CodeTest& test, QueryList list, QueryList* strip_lists) = nullptr;
+  void (*release_tiles)() = nullptr;
 };
 
-// Returns the kernels that this CPU can run, fastest first.
+// Returns whether CPUID reports AMX-INT8. The operating system may still deny its use.
+bool HasAmx();
+// Returns the kernels that this process may run, fastest first. Outside tests, `has_amx` is HasAmx().
+std::vector<FilterKernel> DetectFilterKernels(bool has_amx);
+// Returns the cached result of DetectFilterKernels for this CPU.
 std::span<const FilterKernel> ListFilterKernels();
 
 // Returns the kernel that $SNAPKNN_KERNEL names, or else the fastest. Throws Error(kInvalid).

@@ -43,19 +43,22 @@ void MeasureFilter(benchmark::State& state) {
   alignas(64) static float tolerances[kBlockRowCount];
   // No query passes, which leaves the list as it is.
   const std::vector<int32_t> thresholds(kCapacity, kMaxThreshold);
+  const bool uses_tiles = kernel.filter_block_by_tiles != nullptr;
+  const auto filter_block = uses_tiles ? kernel.filter_block_by_tiles : kernel.filter_block;
+  const size_t stride = uses_tiles ? kWordCount : kCapacity;
   const CodeTest test{
-      codes, kCapacity, thresholds.data(), codes, tolerances, state.range(1) / kCodesPerWord, 1, 0, 1, 1};
+      codes, stride, thresholds.data(), codes, tolerances, state.range(1) / kCodesPerWord, 1, 0, 1, 1};
   std::vector<uint32_t> indices(kCapacity);
   std::iota(indices.begin(), indices.end(), 0);
   std::vector<uint32_t> passing_indices(kCapacity);
   std::vector<QueryList> strip_lists(kStripCount, {passing_indices.data(), 0});
-  for (auto iteration : state) kernel.filter_block(test, {indices.data(), kQueryCount}, strip_lists.data());
+  for (auto iteration : state) filter_block(test, {indices.data(), kQueryCount}, strip_lists.data());
   state.SetLabel(kernel.name);
   state.SetItemsProcessed(state.iterations() * kQueryCount * kBlockRowCount);
 }
 
 BENCHMARK(MeasureRoofline);
-BENCHMARK(MeasureFilter)->ArgsProduct({{0, 1, 2, 3}, {64, 32, 16}})->ArgNames({"kernel", "width"});
+BENCHMARK(MeasureFilter)->ArgsProduct({{0, 1, 2, 3, 4}, {64, 32, 16}})->ArgNames({"kernel", "width"});
 
 }  // namespace
 }  // namespace snapknn::kernel

@@ -10,6 +10,7 @@
 
 namespace snapknn::kernel {
 
+FilterKernel CreateAmxKernel();
 FilterKernel CreateAvx512VnniKernel();
 FilterKernel CreateAvxVnniKernel();
 FilterKernel CreateAvx2Kernel();

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "kernel/quantize.h"
+#include "testing/tile_model.h"
 
 namespace snapknn::kernel::filter_test {
 namespace {
@@ -151,6 +152,17 @@ void CheckCodeTest(const FilterKernel& kernel, const EncodedPoints& queries, con
   block_test.query_codes = transposed_codes.data();
   block_test.query_stride = query_count;
   kernel.filter_block(block_test, {all_queries.data(), query_count}, strip_lists.data());
+  std::vector tile_queries(kStripCount, all_queries);
+  std::vector<QueryList> tile_lists;
+  for (std::vector<uint32_t>& indices : tile_queries) tile_lists.push_back({indices.data(), 0});
+  if (kernel.filter_block_by_tiles != nullptr) {
+    std::vector<uint32_t> padded_codes = queries.codes;
+    padded_codes.resize(padded_codes.size() + kTileWordCount);
+    CodeTest tile_test = test;
+    tile_test.query_codes = padded_codes.data();
+    kernel.filter_block_by_tiles(tile_test, {all_queries.data(), query_count}, tile_lists.data());
+    kernel.release_tiles();
+  }
 
   for (size_t strip = 0; strip < kStripCount; ++strip) {
     std::vector<uint32_t> expected_queries;
@@ -158,6 +170,8 @@ void CheckCodeTest(const FilterKernel& kernel, const EncodedPoints& queries, con
     expected_queries.erase(std::ranges::unique(expected_queries).begin(), expected_queries.end());
     strip_queries[strip].resize(strip_lists[strip].size);
     EXPECT_EQ(strip_queries[strip], expected_queries);
+    tile_queries[strip].resize(tile_lists[strip].size);
+    if (kernel.filter_block_by_tiles != nullptr) EXPECT_EQ(tile_queries[strip], expected_queries);
     std::vector<uint32_t> indices = all_queries;
     QueryList list{indices.data(), query_count};
     kernel.filter_strip(test, strip, list);
@@ -181,7 +195,7 @@ void CheckCodeTest(const FilterKernel& kernel, const EncodedPoints& queries, con
 
 TEST(FilterTest, ComputesExactSumsForTheLargestCodes) {
   std::mt19937 generator(1);
-  for (const FilterKernel& kernel : ListFilterKernels()) {
+  for (const FilterKernel& kernel : ListTestedKernels()) {
     for (const size_t width : {8, 64, 1024}) {
       for (const size_t active_width : {1, 2, 4}) {
         for (const Signs signs : {Signs::kRandom, Signs::kPositive, Signs::kNegative}) {
@@ -203,7 +217,7 @@ TEST(FilterTest, ComputesExactSumsForTheLargestCodes) {
 TEST(FilterTest, SelectsTheQueriesNearABox) {
   std::mt19937 generator(1);
   const PointShape shape = PointShape::FitDimension(2 * kBoxWidth);
-  for (const FilterKernel& kernel : ListFilterKernels()) {
+  for (const FilterKernel& kernel : ListTestedKernels()) {
     for (const size_t query_count : {size_t{1}, size_t{17}, size_t{32}, size_t{500}, kMaxListSize}) {
       const EncodedPoints queries(shape, query_count, kCodesPerWord, Signs::kRandom, kernel.query_limits,
                                   kCodeOffset, generator);
