@@ -11,6 +11,10 @@ struct IndexTuning {
   size_t min_rows_per_component = 4096;
   // The index is fitted again once the insertions since its last fit reach this multiple of its rows.
   double max_turnover = 8;
+  // A refit takes about as long per row as scanning this many pairs. An index tests whether its axes need
+  // another conditioning whenever its joins have cost that much, so such refits never cost more than the
+  // joins.
+  size_t refit_cost_per_row = 8192;
   // Each indexing step of a refit migrates this many rows per thread, which takes about 50 ms, plus one row
   // per new row.
   size_t migrated_rows_per_thread = 16'384;

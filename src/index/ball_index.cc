@@ -139,6 +139,7 @@ ErasePass BallIndex::RemoveBallsIf(absl::FunctionRef<bool(uint64_t)> predicate, 
 
 JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options, size_t thread_bytes,
                                  const HitHandler& handle_hits) const {
+  GetJoinHistory().RecordQueries(items.vectors);
   if (items.ids.empty() || GetSize() == 0) return {};
   const DistinctItems distinct_items(items);
   std::vector<JoinResult> results;
@@ -146,7 +147,9 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options, siz
     std::ranges::move(MatchGeneration(table_, *generation, distinct_items, options, min_queries_per_sphere_,
                                       thread_bytes, handle_hits),
                       std::back_inserter(results));
-  return CombineResults(std::move(results));
+  JoinResult result = CombineResults(std::move(results));
+  GetJoinHistory().RecordCost(result.scanned_pair_count, result.read_vector_count);
+  return result;
 }
 
 }  // namespace snapknn::index

@@ -26,6 +26,7 @@ class BallIndex {
   size_t GetSize() const { return table_.GetIdCount(); }
   bool ContainsBall(uint64_t id) const { return table_.FindRow(id).has_value(); }
   void VisitEntries(RowTable::EntryVisitor visit) const { table_.VisitEntries(visit); }
+  JoinHistory& GetJoinHistory() const { return codes_.GetJoinHistory(); }
 
   // No ID may be present already.
   void InsertBalls(BallSpan balls, ParallelRunner& runner) {
@@ -52,6 +53,8 @@ class BallIndex {
                         const HitHandler& handle_hits = {}) const;
   // See CountContainingBalls. Users with the same ball usually count once.
   std::vector<uint32_t> CountBalls(ItemSpan items, uint32_t max_count) const {
+    GetJoinHistory().RecordQueries(items.vectors);
+    GetJoinHistory().RecordCost(items.ids.size() * GetSize(), 0);
     return CountContainingBalls(table_, codes_, items, max_count);
   }
 

@@ -36,12 +36,15 @@ size_t GetMaxBufferedRowCount(const GenerationOptions& options) {
 
 }  // namespace
 
-std::unique_ptr<CodeGeneration> CodeGeneration::FitSample(
-    const GenerationOptions& options, const RowTable& table, std::span<const RowId> sampled_rows,
-    size_t row_count, std::shared_ptr<RowLocator> locator, ParallelRunner& runner) {
+std::unique_ptr<CodeGeneration> CodeGeneration::FitSample(const GenerationOptions& options,
+                                                          const RowTable& table,
+                                                          std::span<const RowId> sampled_rows,
+                                                          size_t row_count, AxisConditioning conditioning,
+                                                          std::shared_ptr<RowLocator> locator,
+                                                          ParallelRunner& runner) {
   std::optional<StoredRows> sample(std::in_place, table, sampled_rows, options.space, options.kind);
-  CoordinateTransform transform(options.space, options.kind, sample->vectors, sample->bound_distances,
-                                row_count);
+  CoordinateTransform transform(options.space, options.kind, std::move(conditioning), sample->vectors,
+                                sample->bound_distances, row_count);
   const RowPoints points = std::exchange(sample, std::nullopt)->MapRows(transform);
   return std::make_unique<CodeGeneration>(options, std::move(transform),
                                           TrainCells(points, row_count, GetCellOptions(options), runner),

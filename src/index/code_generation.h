@@ -24,6 +24,7 @@ class CodeGeneration {
   // Returns an empty generation that suits `row_count` rows like those of `table`.
   static std::unique_ptr<CodeGeneration> FitSample(const GenerationOptions& options, const RowTable& table,
                                                    std::span<const RowId> sampled_rows, size_t row_count,
+                                                   AxisConditioning conditioning,
                                                    std::shared_ptr<RowLocator> locator,
                                                    ParallelRunner& runner);
   CodeGeneration(const GenerationOptions& options, CoordinateTransform transform, std::vector<Cell> cells,

@@ -18,6 +18,17 @@ size_t CountBackgroundRows(const CodeGeneration& generation) {
   return generation.GetCellSet().GetCells().front().row_count;
 }
 
+// Returns `sample_size` live rows in ascending order. The table must have that many.
+std::vector<RowId> SampleLiveRows(const RowTable& table, size_t sample_size) {
+  std::vector<RowId> rows;
+  for (RowPermutation candidates(table.GetStore().GetRowIdLimit(), 1); rows.size() < sample_size;) {
+    CountIterationAndYield();
+    if (const RowId row = candidates.TakeRow(); table.IsLive(row)) rows.push_back(row);
+  }
+  std::ranges::sort(rows);
+  return rows;
+}
+
 }  // namespace
 
 std::vector<const CodeGeneration*> CodeIndex::ListGenerations() const {
@@ -73,13 +84,21 @@ void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner, bool
 
   const size_t new_row_count = rows.size();
   statistics_.inserted_row_count += new_row_count;
-  const bool needs_fit = !generation_ || (!migration_ && NeedsFit(table.GetStore().GetRowCount()));
+  const bool needs_fit =
+      !generation_ || (!migration_ && (NeedsFit(table.GetStore().GetRowCount()) || PollConditioning(table)));
   if (needs_fit) StartGeneration(table, runner);
   const bool is_fitting = needs_fit || migration_;
   // A call's share of the maintenance grows with its own changes, so that a bulk load cannot outrun it.
   const size_t row_budget =
       options_.tuning.migrated_rows_per_thread * runner.GetThreadCount() + new_row_count;
-  if (migration_) std::ranges::copy(TakeMigratedRows(row_budget, runner), std::back_inserter(rows));
+  const uint64_t read_cost = JoinHistory::kCostPerRead * history_->TakeReadVectorCount();
+  if (migration_) {
+    // Outdated codes may make the joins read most vectors. Migrating them may then take as long as those
+    // reads did.
+    const size_t extra_count =
+        migration_->is_conditioning_outdated ? read_cost / options_.tuning.refit_cost_per_row : 0;
+    std::ranges::copy(TakeMigratedRows(row_budget + extra_count, runner), std::back_inserter(rows));
+  }
   // A refit that ends in its first call is not worth a line.
   if (is_fitting && needs_fit == migration_.has_value()) {
     spdlog::info("{} the refit of an index of {} {}", needs_fit ? "started" : "finished",
@@ -137,25 +156,52 @@ bool CodeIndex::NeedsFit(size_t row_count) const {
   return 2 * inserted_count >= row_count && (3 * fit_count < fitted_count || 2 * drifted_count >= row_count);
 }
 
+std::vector<float> CodeIndex::SampleVectors(const RowTable& table) const {
+  const size_t sample_size = std::min<size_t>(AxisStatistics::kSampleSize, table.GetStore().GetRowCount());
+  if (sample_size == 0) return {};
+  const StoredRows rows(table, SampleLiveRows(table, sample_size), options_.space, options_.kind);
+  std::vector<float> vectors;
+  for (const float* vector : rows.vectors)
+    vectors.insert(vectors.end(), vector, vector + options_.space.dimension);
+  return vectors;
+}
+
+AxisStatistics CodeIndex::MeasureAxes(const RowTable& table) const {
+  if (options_.space.metric != Metric::kInnerProduct) return {options_.space, {}, {}};
+  const std::vector<float> rows = SampleVectors(table);
+  const std::vector<float> queries = history_->GetQuerySample();
+  if (options_.kind == RowKind::kUser) return {options_.space, rows, queries};
+  return {options_.space, queries, rows};
+}
+
+bool CodeIndex::PollConditioning(const RowTable& table) {
+  const size_t row_count = table.GetStore().GetRowCount() + AxisStatistics::kSampleSize;
+  if (history_->GetCost() < options_.tuning.refit_cost_per_row * row_count) return false;
+  history_->ResetCost();
+  if (!generation_->GetTransform().GetConditioning().IsOutdated(MeasureAxes(table))) return false;
+  CountProbe("axis_conditioning_outdated");
+  return true;
+}
+
 void CodeIndex::StartGeneration(const RowTable& table, ParallelRunner& runner) {
   const size_t row_count = GetFitRowCount(table.GetStore().GetRowCount());
   const size_t row_id_limit = table.GetStore().GetRowIdLimit();
-  std::vector<RowId> sampled_rows;
-  const size_t sample_size = GetSampleSize(row_count);
-  for (RowPermutation candidates(row_id_limit, 1); sampled_rows.size() < sample_size;) {
-    CountIterationAndYield();
-    if (const RowId row = candidates.TakeRow(); table.IsLive(row)) sampled_rows.push_back(row);
-  }
-  std::ranges::sort(sampled_rows);
-  auto generation = CodeGeneration::FitSample(options_, table, sampled_rows, row_count, locator_, runner);
+  const AxisStatistics axes = MeasureAxes(table);
+  auto generation =
+      CodeGeneration::FitSample(options_, table, SampleLiveRows(table, GetSampleSize(row_count)), row_count,
+                                AxisConditioning(axes), locator_, runner);
+  history_->ResetCost();
   // The first rows decide the upper splits of the new trees, so the rows migrate in a scattered order.
-  if (generation_) migration_.emplace(std::move(generation_), RowPermutation(row_id_limit, kRunRowCount));
+  if (generation_) {
+    const bool is_outdated = generation_->GetTransform().GetConditioning().IsOutdated(axes);
+    migration_.emplace(std::move(generation_), RowPermutation(row_id_limit, kRunRowCount), is_outdated);
+  }
   generation_ = std::move(generation);
   statistics_ = {.fitted_row_count = row_count};
 }
 
 std::vector<RowId> CodeIndex::TakeMigratedRows(size_t row_id_count, ParallelRunner& runner) {
-  auto& [source, remaining_rows] = *migration_;
+  auto& [source, remaining_rows, is_conditioning_outdated] = *migration_;
   // A row that has reused an ID since the fit is in the new generation already, and is merely encoded again.
   std::vector<RowId> rows;
   for (size_t index = 0; index < row_id_count && !remaining_rows.IsFinished(); ++index) {

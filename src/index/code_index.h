@@ -2,6 +2,7 @@
 #pragma once
 
 #include "index/code_generation.h"
+#include "index/join_history.h"
 #include "index/row_permutation.h"
 
 namespace snapknn::index {
@@ -16,6 +17,10 @@ class CodeIndex {
   Space GetSpace() const { return options_.space; }
   // Returns at most two generations, the one with more rows first.
   std::vector<const CodeGeneration*> ListGenerations() const;
+  // Joins record themselves here, although they do not change the index.
+  JoinHistory& GetJoinHistory() const { return *history_; }
+  // Returns the row-major vectors of some rows, for AxisStatistics. Throws Error(kStorage).
+  std::vector<float> SampleVectors(const RowTable& table) const;
 
   // Applies the changes of `table`; call it after each modification. New rows are invisible until
   // IndexNewRows.
@@ -48,18 +53,23 @@ class CodeIndex {
   struct Migration {
     std::unique_ptr<CodeGeneration> source;
     RowPermutation remaining_rows;
+    bool is_conditioning_outdated;
   };
 
   // Returns the number of rows that a fit is made for, if `row_count` rows are present.
   size_t GetFitRowCount(size_t row_count) const;
   size_t GetSampleSize(size_t row_count) const;
   bool NeedsFit(size_t row_count) const;
+  AxisStatistics MeasureAxes(const RowTable& table) const;
+  // Returns whether the conditioning is outdated, but only once per IndexTuning::refit_cost_per_row.
+  bool PollConditioning(const RowTable& table);
   void StartGeneration(const RowTable& table, ParallelRunner& runner);
   // Removes the indexed ones among the next `row_id_count` row IDs of the migration, and returns them.
   std::vector<RowId> TakeMigratedRows(size_t row_id_count, ParallelRunner& runner);
 
   GenerationOptions options_;
   std::shared_ptr<RowLocator> locator_ = std::make_shared<RowLocator>();
+  std::unique_ptr<JoinHistory> history_ = std::make_unique<JoinHistory>(options_.space);
   std::unique_ptr<CodeGeneration> generation_;
   std::optional<Migration> migration_;
   FitStatistics statistics_;

@@ -28,23 +28,32 @@ double EstimateMedian(size_t row_count, Getter get_value) {
   return FindQuantile(values, 0.5);
 }
 
-double ComputeLength(uint32_t dimension, const float* vector) {
-  return std::sqrt(-ComputeDistance({dimension, Metric::kInnerProduct}, vector, vector));
+[[gnu::always_inline]] inline double SumSquares(const double* values, size_t dimension) {
+  double sum = 0;
+  for (size_t index = 0; index < dimension; ++index) {
+#pragma clang fp reassociate(on)
+    sum += values[index] * values[index];
+  }
+  return sum;
 }
 
-// Computes (vector * multiplier - origin) * scale, and returns its squared length.
-[[gnu::target_clones("avx512f", "avx2", "default")]] double TranslateRow(const float* vector,
-                                                                         size_t dimension, double multiplier,
+[[gnu::target_clones("avx512f", "avx2", "default")]] double ComputeLength(const double* values,
+                                                                          size_t dimension) {
+  return std::sqrt(SumSquares(values, dimension));
+}
+
+[[gnu::target_clones("avx512f", "avx2", "default")]] void WidenRow(const float* vector, size_t dimension,
+                                                                   double* __restrict values) {
+  for (size_t index = 0; index < dimension; ++index) values[index] = vector[index];
+}
+
+// Replaces `values` with (values * multiplier - origin) * scale, and returns their squared length.
+[[gnu::target_clones("avx512f", "avx2", "default")]] double TranslateRow(size_t dimension, double multiplier,
                                                                          const double* origin, double scale,
                                                                          double* __restrict values) {
   for (size_t index = 0; index < dimension; ++index)
-    values[index] = (vector[index] * multiplier - origin[index]) * scale;
-  double squared_length = 0;
-  for (size_t index = 0; index < dimension; ++index) {
-#pragma clang fp reassociate(on)
-    squared_length += values[index] * values[index];
-  }
-  return squared_length;
+    values[index] = (values[index] * multiplier - origin[index]) * scale;
+  return SumSquares(values, dimension);
 }
 
 // Rounds up to a multiple of kRotationRowCount rows, which `values` must have.
@@ -74,53 +83,33 @@ double ComputeLength(uint32_t dimension, const float* vector) {
   for (size_t index = 0; index < count; ++index) point[index] = static_cast<float>(values[index]);
 }
 
-std::vector<double> ComputeLengths(uint32_t dimension, std::span<const float* const> vectors) {
-  std::vector<double> lengths;
-  for (const float* vector : vectors) lengths.push_back(ComputeLength(dimension, vector));
-  return lengths;
-}
-
-// The longest items have the best scores, but a few outliers must not decide the length.
-double EstimateBestItemLength(uint32_t dimension, std::span<const float* const> items) {
-  constexpr double kMaxMedianRatio = 8;
-  std::vector<double> lengths = ComputeLengths(dimension, items);
-  return std::min(FindQuantile(lengths, 0.998), kMaxMedianRatio * FindQuantile(lengths, 0.5));
-}
-
-// Returns the median length that an item needs to enter a ball, or 0 if no ball says.
-double EstimateEntryLength(uint32_t dimension, std::span<const float* const> users,
-                           std::span<const double> bound_distances) {
-  std::vector<double> lengths = ComputeLengths(dimension, users);
-  for (size_t row = 0; row < lengths.size(); ++row)
-    lengths[row] = std::abs(bound_distances[row]) / lengths[row];
-  std::erase_if(lengths, [](double length) { return !(length > 1e-60 && length < 1e60); });
-  return lengths.empty() ? 0 : FindQuantile(lengths, 0.5);
-}
-
 }  // namespace
 
-CoordinateTransform::CoordinateTransform(Space space, RowKind kind, std::span<const float* const> sample,
+CoordinateTransform::CoordinateTransform(Space space, RowKind kind, AxisConditioning conditioning,
+                                         std::span<const float* const> sample,
                                          std::span<const double> bound_distances, size_t index_size)
     : space_(space),
       kind_(kind),
+      conditioning_(std::move(conditioning)),
       shape_(kernel::PointShape::FitDimension(space.dimension)),
       rounding_bound_(0x1p-24F * (static_cast<float>(space.dimension) / 4 + 32)) {
   const size_t dimension = space.dimension;
   box_variances_.fill(1);
   if (space.metric == Metric::kInnerProduct) {
-    const double length = kind == RowKind::kItem ? EstimateBestItemLength(dimension, sample)
-                                                 : EstimateEntryLength(dimension, sample, bound_distances);
+    const double length = kind == RowKind::kItem ? EstimateBestItemLength(sample)
+                                                 : EstimateEntryLength(sample, bound_distances);
     if (length > 0) item_length_ = length;
   }
   const size_t sample_size = sample.size();
   const bool is_rotated = sample_size >= kMinRotationRowCount && 2 * index_size >= dimension * dimension &&
                           dimension > kernel::kBoxWidth;
   const size_t row_count = std::min(sample_size, is_rotated ? kMinRotationRowCount : kMedianRowCount);
-  std::vector<double> rows;
+  std::vector<double> rows(row_count * dimension);
   for (size_t row = 0; row < row_count; ++row) {
-    const float* vector = sample[row * sample_size / row_count];
-    const double multiplier = GetMultiplier(kind, vector, item_length_);
-    for (size_t index = 0; index < dimension; ++index) rows.push_back(vector[index] * multiplier);
+    const std::span<double> components(&rows[row * dimension], dimension);
+    const double length = ConditionRow(kind, sample[row * sample_size / row_count], components.data()).length;
+    const double multiplier = GetMultiplier(kind, length, item_length_);
+    for (double& component : components) component *= multiplier;
   }
   for (size_t index = 0; index < dimension; ++index) {
     origin_.push_back(EstimateMedian(row_count, [&](size_t row) { return rows[row * dimension + index]; }));
@@ -172,10 +161,60 @@ void CoordinateTransform::FitRotation(std::span<const double> rows) {
   }
 }
 
-double CoordinateTransform::GetMultiplier(RowKind kind, const float* vector, double item_length) const {
+CoordinateTransform::ConditionedRow CoordinateTransform::ConditionRow(RowKind kind, const float* vector,
+                                                                      double* components) const {
+  WidenRow(vector, space_.dimension, components);
+  if (space_.metric == Metric::kL2) return {};
+  DistanceShift shift;
+  if (kind == RowKind::kUser) {
+    shift = conditioning_.ConditionUser(components);
+  } else {
+    conditioning_.ConditionItem(components);
+  }
+  return {ComputeLength(components, space_.dimension), shift};
+}
+
+std::vector<double> CoordinateTransform::ComputeItemLengths(std::span<const float* const> items) const {
+  double components[kernel::kMaxPointWidth];
+  std::vector<double> lengths;
+  for (const float* item : items) lengths.push_back(ConditionRow(RowKind::kItem, item, components).length);
+  return lengths;
+}
+
+// The longest items have the best scores, but a few outliers must not decide the length.
+double CoordinateTransform::EstimateBestItemLength(std::span<const float* const> items) const {
+  constexpr double kMaxMedianRatio = 8;
+  std::vector<double> lengths = ComputeItemLengths(items);
+  return std::min(FindQuantile(lengths, 0.998), kMaxMedianRatio * FindQuantile(lengths, 0.5));
+}
+
+double CoordinateTransform::EstimateEntryLength(std::span<const float* const> users,
+                                                std::span<const double> bound_distances) const {
+  double components[kernel::kMaxPointWidth];
+  std::vector<double> lengths;
+  for (size_t row = 0; row < users.size(); ++row) {
+    const auto [length, shift] = ConditionRow(RowKind::kUser, users[row], components);
+    lengths.push_back(std::abs(bound_distances[row] + shift.value) / length);
+  }
+  std::erase_if(lengths, [](double length) { return !(length > 1e-60 && length < 1e60); });
+  return lengths.empty() ? 0 : FindQuantile(lengths, 0.5);
+}
+
+ToleranceTerms CoordinateTransform::TranslateVector(RowKind kind, const float* vector, double item_length,
+                                                    double* components) const {
+  const ConditionedRow row = ConditionRow(kind, vector, components);
+  const double multiplier = GetMultiplier(kind, row.length, item_length);
+  const double squared_length =
+      TranslateRow(space_.dimension, multiplier, origin_.data(), scale_, components);
+  if (squared_length <= kMaxSquaredLength) return ComputeTerms(kind, row, multiplier, squared_length);
+  // An outlier passes every filter.
+  std::fill_n(components, space_.dimension, 0);
+  return {kMaxTolerance, 0};
+}
+
+double CoordinateTransform::GetMultiplier(RowKind kind, double length, double item_length) const {
   if (space_.metric == Metric::kL2) return 1;
   if (space_.metric == Metric::kInnerProduct && kind == RowKind::kItem) return 1 / item_length;
-  const double length = ComputeLength(space_.dimension, vector);
   return length > 0 ? 1 / length : 1;
 }
 
@@ -189,11 +228,8 @@ void CoordinateTransform::MapIndexRows(std::span<const float* const> vectors,
 }
 
 float CoordinateTransform::ComputeRowTolerance(const float* vector, double bound_distance) const {
-  double values[kernel::kMaxPointWidth];
-  const double multiplier = GetMultiplier(kind_, vector, item_length_);
-  const double squared_length =
-      TranslateRow(vector, space_.dimension, multiplier, origin_.data(), scale_, values);
-  return ComputeRowTolerance(ComputeTerms(kind_, vector, multiplier, squared_length), bound_distance);
+  double components[kernel::kMaxPointWidth];
+  return ComputeRowTolerance(TranslateVector(kind_, vector, item_length_, components), bound_distance);
 }
 
 float CoordinateTransform::ComputeRowTolerance(ToleranceTerms terms, double bound_distance) const {
@@ -210,7 +246,7 @@ QueryPoints CoordinateTransform::MapItemQueries(std::span<const float* const> ve
   QueryPoints queries{AlignedVector<float>(vectors.size() * GetPointWidth()),
                       std::vector<float>(vectors.size())};
   if (space_.metric == Metric::kInnerProduct) {
-    std::vector<double> lengths = ComputeLengths(space_.dimension, vectors);
+    std::vector<double> lengths = ComputeItemLengths(vectors);
     const double length = std::clamp(kBoundaryLengthRatio * item_length_, FindQuantile(lengths, 0.5),
                                      std::ranges::max(lengths));
     queries.row_tolerance_factor = static_cast<float>(std::clamp(item_length_ / length, 0x1p-20, 0x1p20));
@@ -240,12 +276,7 @@ void CoordinateTransform::MapRows(RowKind kind, std::span<const float* const> ve
     for (size_t row = 0; row < count; ++row) {
       if (first + row + kBatchRowCount < row_count)
         PrefetchFloats(vectors[first + row + kBatchRowCount], dimension);
-      const float* vector = vectors[first + row];
-      const double multiplier = GetMultiplier(kind, vector, item_length);
-      const double squared_length =
-          TranslateRow(vector, dimension, multiplier, origin_.data(), scale_, &values[row * stride]);
-      if (squared_length > kMaxSquaredLength) std::fill_n(&values[row * stride], dimension, 0);
-      terms[first + row] = ComputeTerms(kind, vector, multiplier, squared_length);
+      terms[first + row] = TranslateVector(kind, vectors[first + row], item_length, &values[row * stride]);
     }
     if (!rotation_.empty())
       RotateRows(values.data(), count, dimension, rotation_.data(), stride, rotated.data());
@@ -254,17 +285,13 @@ void CoordinateTransform::MapRows(RowKind kind, std::span<const float* const> ve
   }
 }
 
-ToleranceTerms CoordinateTransform::ComputeTerms(RowKind kind, const float* vector, double multiplier,
+ToleranceTerms CoordinateTransform::ComputeTerms(RowKind kind, ConditionedRow row, double multiplier,
                                                  double squared_length) const {
-  // An outlier passes every filter.
-  if (squared_length > kMaxSquaredLength) return {kMaxTolerance, 0};
-
   const double squared_scale = scale_ * scale_;
-  ToleranceTerms terms{kPointRoundingBound * squared_length + kMinTolerance, squared_scale};
+  ToleranceTerms terms{kPointRoundingBound * squared_length + kMinTolerance, squared_scale, row.shift};
   if (space_.metric != Metric::kL2) {
     // |u - x|^2 = |u|^2 + |x|^2 + 2 * distance, for the multiplied vectors.
-    const double length =
-        space_.metric == Metric::kCosine ? 1 : ComputeLength(space_.dimension, vector) * multiplier;
+    const double length = space_.metric == Metric::kCosine ? 1 : row.length * multiplier;
     const double own_part = length * length * squared_scale;
     const double shared_part = space_.metric == Metric::kInnerProduct ? own_part
                                : kind == RowKind::kUser               ? 2 * own_part

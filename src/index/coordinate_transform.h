@@ -12,16 +12,18 @@
 #include "base/parallel.h"
 #include "base/space.h"
 #include "index/aligned_vector.h"
+#include "index/axis_conditioning.h"
 #include "kernel/quantize.h"
 
 namespace snapknn::index {
 
 enum class RowKind : uint8_t { kUser, kItem };
 
-// A row's tolerance is constant + factor * the ball's distance. The factor of an item is 0.
+// A row's tolerance is constant + factor * (the ball's distance + shift). The factor of an item is 0.
 struct ToleranceTerms {
   double constant;
   double factor;
+  DistanceShift shift = {};
 };
 
 // The queries of a join, as points.
@@ -53,11 +55,13 @@ class CoordinateTransform {
 
   // Fits the transform to a sample, which must not be empty, of an index that has `index_size` rows of
   // `kind`. `bound_distances` has the ball's distance for each sampled user.
-  CoordinateTransform(Space space, RowKind kind, std::span<const float* const> sample,
-                      std::span<const double> bound_distances, size_t index_size);
+  CoordinateTransform(Space space, RowKind kind, AxisConditioning conditioning,
+                      std::span<const float* const> sample, std::span<const double> bound_distances,
+                      size_t index_size);
 
   Space GetSpace() const { return space_; }
   RowKind GetRowKind() const { return kind_; }
+  const AxisConditioning& GetConditioning() const { return conditioning_; }
   kernel::PointShape GetShape() const { return shape_; }
   size_t GetPointWidth() const { return shape_.GetWidth(); }
   // Returns the queries' expected variance along each axis of a bounding box, in arbitrary units.
@@ -80,7 +84,8 @@ class CoordinateTransform {
 
   // Returns the tolerance for `terms`, rounded up. It may be infinite.
   float ComputeTolerance(ToleranceTerms terms, double bound_distance) const {
-    const double ball_term = terms.factor * bound_distance / item_length_;
+    const double ball_term =
+        terms.factor * (bound_distance + terms.shift.value + terms.shift.error) / item_length_;
     if (!(terms.constant < kMaxTolerance && ball_term < 1e300)) return std::numeric_limits<float>::infinity();
     const double sum = terms.constant + ball_term + kScoreRoundingBound * std::abs(ball_term);
     const double tolerance = std::max(sum + rounding_bound_ * std::abs(sum), -kMaxFloatTolerance);
@@ -89,6 +94,7 @@ class CoordinateTransform {
   }
   // Returns a tolerance so small that a row within it is certainly inside the ball. It may be -infinity.
   float ComputeInnerTolerance(ToleranceTerms terms, double bound_distance) const {
+    terms.shift.error = -terms.shift.error;
     const float tolerance = ComputeTolerance(terms, bound_distance);
     if (std::abs(tolerance) >= kMaxFloatTolerance / 2) return -std::numeric_limits<float>::infinity();
     return tolerance - 4 * rounding_bound_ * static_cast<float>(std::abs(tolerance) + terms.constant);
@@ -102,16 +108,32 @@ class CoordinateTransform {
   // Bounds the relative error of everything that is computed in float64, the canonical score included.
   static constexpr double kScoreRoundingBound = 1e-12;
 
+  struct ConditionedRow {
+    double length;  // It is 0 for kL2, which does not need it.
+    DistanceShift shift;
+  };
+
+  // Writes the conditioned components of `vector`.
+  ConditionedRow ConditionRow(RowKind kind, const float* vector, double* components) const;
+  std::vector<double> ComputeItemLengths(std::span<const float* const> items) const;
+  double EstimateBestItemLength(std::span<const float* const> items) const;
+  // Returns the median length that an item needs to enter a ball, or 0 if no ball says.
+  double EstimateEntryLength(std::span<const float* const> users,
+                             std::span<const double> bound_distances) const;
+  // Writes the components of the row's point before its rotation.
+  ToleranceTerms TranslateVector(RowKind kind, const float* vector, double item_length,
+                                 double* components) const;
   void MapRows(RowKind kind, std::span<const float* const> vectors, double item_length, float* points,
                ToleranceTerms* terms) const;
   float ComputeRowTolerance(ToleranceTerms terms, double bound_distance) const;
-  double GetMultiplier(RowKind kind, const float* vector, double item_length) const;
-  ToleranceTerms ComputeTerms(RowKind kind, const float* vector, double multiplier,
+  double GetMultiplier(RowKind kind, double length, double item_length) const;
+  ToleranceTerms ComputeTerms(RowKind kind, ConditionedRow row, double multiplier,
                               double squared_length) const;
   void FitRotation(std::span<const double> rows);
 
   Space space_;
   RowKind kind_;
+  AxisConditioning conditioning_;
   kernel::PointShape shape_;
   float rounding_bound_;
   // For kInnerProduct, items are divided by this length. Prefixes prune best if it is the length of the items

@@ -59,8 +59,11 @@ ErasePass VersionedItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> pr
 
 SearchResult VersionedItemIndex::SearchCurrent(std::span<const ItemQuery> queries, ParallelRunner& runner,
                                                const std::stop_token& stop) const {
+  GetJoinHistory().RecordQueries(queries.size(), [&](size_t query) { return queries[query].vector; });
   if (queries.empty() || GetSize() == 0) return {std::vector<std::vector<Neighbor>>(queries.size())};
-  return SearchItems(table_, codes_, kCurrentView, queries, runner, stop);
+  SearchResult result = SearchItems(table_, codes_, kCurrentView, queries, runner, stop);
+  GetJoinHistory().RecordCost(result.scanned_pair_count, result.read_vector_count);
+  return result;
 }
 
 JoinResult VersionedItemIndex::SearchBalls(BallSpan balls, const JoinOptions& options,

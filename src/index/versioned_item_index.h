@@ -20,9 +20,9 @@ inline NewEntry CreateItemEntry(uint64_t id, const float* vector, ItemVersion ve
   return {id, reinterpret_cast<const std::byte*>(vector), static_cast<ViewSet>(version)};
 }
 
-// The codes are resident, and the vectors are rows of the cache. Insertions, searches and ReadVectors throw
-// Error(kStorage) if the cache's file fails; the index must then be destroyed. The other methods never use
-// the file. Const methods may run concurrently.
+// The codes are resident, and the vectors are rows of the cache. Insertions, searches, ReadVectors and
+// SampleVectors throw Error(kStorage) if the cache's file fails; the index must then be destroyed. The other
+// methods never use the file. Const methods may run concurrently.
 class VersionedItemIndex {
  public:
   explicit VersionedItemIndex(Space space, row_store::RowCache& cache = row_store::GetUnlimitedRowCache(),
@@ -38,6 +38,10 @@ class VersionedItemIndex {
   std::vector<float> ReadVectors(std::span<const uint64_t> ids) const;
   // Starts to load what ContainsItem needs into the CPU's cache.
   void PrefetchItem(uint64_t id) const { table_.PrefetchId(id); }
+  // See CodeIndex::SampleVectors.
+  std::vector<float> SampleVectors() const { return codes_.SampleVectors(table_); }
+  // SearchPublished is not recorded, so that clients' queries cannot make a fit that slows the rounds.
+  JoinHistory& GetJoinHistory() const { return codes_.GetJoinHistory(); }
 
   // Stages the removal of the IDs that are present.
   void RemoveItems(std::span<const uint64_t> ids);

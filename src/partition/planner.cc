@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/error.h"
+#include "index/axis_conditioning.h"
 #include "index/centroid_training.h"
 #include "index/kmeans.h"
 #include "partition/cell_packing.h"
@@ -175,6 +176,12 @@ Candidate FindBestCandidate(const PlannerInput& input, const CellSet& cells, con
 std::vector<CellSet> TrainCellSets(const PlannerInput& input, std::vector<float> points,
                                    ParallelRunner& runner) {
   const uint32_t dimension = input.space.dimension;
+  // Cells that divide an axis of creation times would send all new items to one region. Centroids that are 0
+  // on an axis ignore it.
+  const index::AxisConditioning conditioning({input.space, input.ball_sample.vectors, points});
+  for (const index::AxisConditioning::Axis& axis : conditioning.GetAxes()) {
+    for (size_t offset = axis.index; offset < points.size(); offset += dimension) points[offset] = 0;
+  }
   const PointTransform transform = FitPointTransform(input.space, points);
   transform.TransformRows(points, points.data());
   const uint32_t point_count = points.size() / dimension;

@@ -5,6 +5,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <random>
 
 #include "base/thread_pool.h"
 #include "tools/workload/storm_source.h"
@@ -257,6 +258,26 @@ TEST(PlannerTest, PlanDoesNotDependOnTheThreadCount) {
   const PlannerOutput plan = CreatePlan(sample.CreateInput(30), pool);
   EXPECT_EQ(plan.regions.Serialize(), expected.regions.Serialize());
   EXPECT_EQ(plan.group_sizes, expected.group_sizes);
+}
+
+TEST(PlannerTest, SpreadsNewItemsWhoseLastComponentIsTheirCreationTime) {
+  constexpr size_t kItemCount = 4000;
+  std::mt19937 generator(1);
+  std::vector<float> items(2 * kItemCount * kSpace.dimension);
+  std::ranges::generate(items, [&] { return std::normal_distribution<float>(0, 0.125F)(generator); });
+  for (size_t row = 1; row <= 2 * kItemCount; ++row)
+    items[row * kSpace.dimension - 1] = 168.0F * static_cast<float>(row) / kItemCount;
+  const PlannerOutput plan = CreateCheckedPlan({{kSpace.dimension, Metric::kInnerProduct},
+                                                16,
+                                                4,
+                                                2'000'000,
+                                                300'000,
+                                                std::span(items).first(items.size() / 2)});
+  ParallelRunner runner;
+  const std::vector<uint32_t> regions =
+      plan.regions.LocateItems(std::span(items).last(items.size() / 2), runner);
+  for (uint32_t region = 0; region < 4; ++region)
+    EXPECT_NEAR(std::ranges::count(regions, region), 0.25 * kItemCount, 0.05 * kItemCount);
 }
 
 }  // namespace

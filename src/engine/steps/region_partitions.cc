@@ -126,9 +126,19 @@ void RegionPartitions::AppendBalls(std::span<const index::BallSpan> batches, Par
   balls_.AppendBalls(batches, runner);
 }
 
+void RegionPartitions::IndexBalls(ParallelRunner& runner) {
+  // The balls of an initial join are fitted before any item is matched.
+  if (balls_.GetSize() > 0 && balls_.GetJoinHistory().NeedsQueries())
+    balls_.GetJoinHistory().RecordQueries(items_.SampleVectors());
+  balls_.IndexBalls(runner);
+}
+
 void RegionPartitions::InsertPage(std::span<const RowBatch<index::ItemVersion>> items,
                                   std::span<const RowBatch<Neighbor>> balls, double upcoming_ratio,
                                   ParallelRunner& runner) {
+  // Each index is fitted before its first join, and the rows of the other resemble its queries.
+  for (const auto& batch : items) balls_.GetJoinHistory().RecordQueries(batch.vectors);
+  for (const auto& batch : balls) items_.GetJoinHistory().RecordQueries(batch.vectors);
   const auto insert_items = [&] {
     items_.IndexPage(upcoming_ratio * AppendMissingItems(items_, items, runner), runner);
   };

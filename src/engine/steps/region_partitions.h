@@ -52,7 +52,7 @@ class RegionPartitions {
   void RemoveBalls(std::span<const uint64_t> ids);
   // These are the two halves of an insertion. No ball may be present already.
   void AppendBalls(std::span<const index::BallSpan> batches, ParallelRunner& runner);
-  void IndexBalls(ParallelRunner& runner) { balls_.IndexBalls(runner); }
+  void IndexBalls(ParallelRunner& runner);
   // Inserts the rows of a page that are not present. `upcoming_ratio` times as many rows will follow. Unless
   // it is 0, the rows may stay unindexed.
   void InsertPage(std::span<const RowBatch<index::ItemVersion>> items,
