@@ -7,7 +7,7 @@
 namespace snapknn::index {
 namespace {
 
-// journal/design/axis-conditioning.md has the measurements behind these two values.
+// journal/design/axis-conditioning.md has measurements with these two values.
 constexpr double kMaxAxisImbalance = 4;
 constexpr double kMinRefitGain = 3;
 

@@ -1,0 +1,48 @@
+# Conditioning the axes of inner products
+
+## Problem
+
+A feed favors fresh items by giving each item its creation time as a component, and each user a weight there. The unit and the epoch do not change the ranking, but in hours or since 1970
+a snapshot cost 8 to 17 times more than in weeks. The codes of a tree or a chunk share one scale, so one large axis takes the precision of all others, and the joins read the vectors instead.
+
+## Decision
+
+A fit shifts and rescales such axes, which preserves the ranking; [docs/kernel.md](../../docs/kernel.md) has the rule and the proof. Other axes stay as they are, because users and items
+of one topic should remain close. The factor depends on both sides, so an index samples its queries, and each index of a region starts with a sample of the other's rows.
+The planner ignores the same axes, since cells that divide the time would send all new items to one region.
+
+## Measurements
+
+`recency_benchmark --users 2000 --items 20000`: core-seconds of search; match over three turnovers. These are single runs on a busy AMD Zen 5 VM with `avx512_vnni`.
+
+| Time component | Before | After | Initial search: before > after |
+|---|---|---|---|
+| None | 0.99; 0.08 | 1.05; 0.08 | 0.03 > 0.03 |
+| Weeks | 1.61; 0.23 | 1.03; 0.12 | 0.04 > 0.04 |
+| Hours | 5.69; 3.35 | 1.19; 0.14 | 0.13 > 0.05 |
+| Weeks since 1970 | 1.81; 3.43 | 1.18; 0.14 | 0.05 > 0.04 |
+| Seconds since 1970 | Stopped after 20 s | 1.23; 0.15 | > 0.04 |
+| Days, with uneven weights | 5.41; 1.35 | 1.12; 0.12 | 0.15 > 0.13 |
+| Decades, so that only the users are large | Stopped after 20 s | 1.18; 0.14 | > 3.06 |
+| Weeks, with 20 times the weight | 1.03; 1.34 | 1.06; 1.39 | 0.05 > 0.04 |
+| The same in hours since 1970 | Stopped after 20 s | 1.29; 1.10 | > 0.04 |
+
+A real node with 10,000 users and 100,000 items took at most 1.3 times as long per snapshot in hours or since 1970 as in weeks (one run).
+
+| Change by itself | Effect |
+|---|---|
+| The balls' first fit has a sample of the items | The match in hours falls from 0.28 to 0.14 |
+| A refit migrates faster after many reads | The reads with decades fall from 5.3M to 1.8M |
+| An axis with a large offset is conditioned even if the users are large too | With the first change, the match in years since 2021 falls from 0.42 to 0.13 |
+| Users get 1.5 or 3 times their typical magnitude, to slow the drift | None, so it was removed |
+
+With `inner_product` on `uneven`, and on the ALS embeddings of [cones.md](cones.md), `join_benchmark` scanned the same share of the pairs and read the same number of vectors as before.
+Its times overlapped in alternating runs.
+
+## What remains
+
+- The first search is slow if the items alone do not reveal the axis. Later ones are not.
+- The thresholds 4 and 3 were not tuned. An imbalance below them stays: the last row reads 2.2 times as many vectors as the one above it.
+- **Filters that are written as penalty components became slower.** With the ALS vectors plus 16 one-hot tags in the items and -1000 in the users, the hits were equal, but a match took 0.28 core-seconds
+  instead of 0.09 to 0.15, and a search 2.2 instead of 0.5 to 0.7, with 4 times the reads (one run). The likely cause is that balancing such an axis leaves the users' codes coarse, and makes the items' coarse too.
+  Leaving an axis unchanged if only its users are large, and it would stay large on both sides, has not been tried.
