@@ -1,5 +1,5 @@
 add_module(cli snapknn_benchmarking snapknn_sizing snapknn_verify snapknn_launcher snapknn_metadata snapknn_net snapknn_node
-           snapknn_server snapknn_row_store snapknn_client snapknn_protocol snapknn_backup CLI11::CLI11
+           snapknn_server snapknn_row_store snapknn_client snapknn_protocol snapknn_join CLI11::CLI11
            tomlplusplus::tomlplusplus)
 
 add_executable(snapknn main.cc)

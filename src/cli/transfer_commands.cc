@@ -1,12 +1,16 @@
 #include "cli/transfer_commands.h"
 
+#include <functional>
 #include <map>
 #include <memory>
 
+#include "cli/config_flags.h"
 #include "cli/connection_flags.h"
+#include "protocol/cluster_config.h"
 #include "tools/backup/export.h"
 #include "tools/backup/restore.h"
 #include "tools/import/import.h"
+#include "tools/join/file_join.h"
 
 namespace snapknn::cli {
 namespace {
@@ -45,15 +49,12 @@ void AddQuotingFlag(CLI::App& command, formats::TableOptions& options) {
       ->group("Tables");
 }
 
-void AddImportCommand(CLI::App& app) {
-  const auto options = std::make_shared<transfer::ImportOptions>();
-  CLI::App& command = *app.add_subcommand(
-      "import", "Load users and items from Parquet, CSV, JSON, .npy, .fvecs or .fbin files");
+// Returns a function that completes `input` after the command line is parsed.
+std::function<void()> AddInputFlags(CLI::App& command, transfer::ImportInput& input) {
   const auto add_files = [&](const char* flag, std::vector<std::filesystem::path>& paths,
                              const char* description) {
     return command.add_option(flag, paths, description)->type_name("PATH");
   };
-  transfer::ImportInput& input = options->input;
   CLI::Option* const users =
       add_files("--users", input.users.vectors, "Files of users, or directories of them");
   add_files("--user-ids", input.users.ids, "One .npy file per --users file (default: row indices)")
@@ -104,33 +105,82 @@ void AddImportCommand(CLI::App& app) {
   AddSignedIdsFlag(command, input.table.has_signed_ids);
   command.add_flag("--last-file-wins", input.may_files_conflict,
                    "If files have different rows for one ID, accept that of the last file");
-  command.add_flag("--replace", options->may_replace_rows,
-                   "Let row indices overwrite the IDs of a cluster that already has such rows");
+  return [=, &input] {
+    if (!*users && !*items) throw CLI::RequiredError("--users or --items");
+    input.requires_expire_column = expire_column->count() > 0;
+    input.table.may_infer_ids = id_column->count() == 0;
+    if (input.table.has_header) return;
+    if (!*id_column) input.table.id_column = "1";
+    if (!*vector_column) input.table.vector_column = "2";
+  };
+}
+
+void AddCacheSizeFlag(CLI::App& command, size_t& cache_bytes) {
   command
-      .add_option("--cache-size", options->cache_bytes,
-                  "Memory for checked table rows; the others are parsed twice")
+      .add_option("--cache-size", cache_bytes, "Memory for checked table rows; the others are parsed twice")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
       ->type_name("SIZE")
-      ->default_str("1GiB");
+      ->default_str(fmt::format("{}MiB", cache_bytes >> 20));
+}
+
+void AddOutputDirectoryFlag(CLI::App& command, std::filesystem::path& directory) {
+  command.add_option("--directory", directory, "Output directory; missing or empty")
+      ->type_name("DIR")
+      ->required();
+}
+
+void AddListFormatFlag(CLI::App& command, transfer::ListFormat& format) {
+  const auto set_format = [&format](const std::string& name) {
+    format = name == "parquet" ? transfer::ListFormat::kParquet : transfer::ListFormat::kNpy;
+  };
+  command.add_option_function<std::string>("--format", set_format, "The format of the lists")
+      ->check(CLI::IsMember({"npy", "parquet"}))
+      ->default_str("npy");
+}
+
+void AddImportCommand(CLI::App& app) {
+  const auto options = std::make_shared<transfer::ImportOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "import", "Load users and items from Parquet, CSV, JSON, .npy, .fvecs or .fbin files");
+  const auto complete_input = AddInputFlags(command, options->input);
+  command.add_flag("--replace", options->may_replace_rows,
+                   "Let row indices overwrite the IDs of a cluster that already has such rows");
+  AddCacheSizeFlag(command, options->cache_bytes);
   command.add_flag("--wait", options->wait, "Return once a snapshot shows every row");
   command.add_flag("--dry-run", options->is_dry_run, "Check every row and send nothing");
   AddSendFlags(command, options->send);
   command.callback([=] {
-    if (!*users && !*items) throw CLI::RequiredError("--users or --items");
-    options->input.requires_expire_column = expire_column->count() > 0;
-    options->input.table.may_infer_ids = id_column->count() == 0;
-    if (formats::TableOptions& table = options->input.table; !table.has_header) {
-      if (!*id_column) table.id_column = "1";
-      if (!*vector_column) table.vector_column = "2";
-    }
+    complete_input();
     transfer::RunImport(*options);
   });
 }
 
+void AddJoinCommand(CLI::App& app) {
+  const auto options = std::make_shared<transfer::FileJoinOptions>();
+  CLI::App& command =
+      *app.add_subcommand("join", "Compute the exact lists from files once, without a cluster");
+  const auto complete_input = AddInputFlags(command, options->input);
+  for (const char* flag : {"--users", "--items"}) command.get_option(flag)->required();
+  AddOutputDirectoryFlag(command, options->directory);
+  command.add_option("--k", options->k, "Items per user's list")
+      ->check(CLI::Range(1U, kMaxK))
+      ->capture_default_str();
+  AddParsedFlag(command, "--metric", options->metric, ParseMetric, "l2, inner_product or cosine")
+      ->default_str(std::string(GetMetricName(options->metric)));
+  AddListFormatFlag(command, options->list_format);
+  command
+      .add_option("--threads", options->thread_count,
+                  "Compute threads (default: one per core of the CPU quota)")
+      ->check(CLI::Range(1, 4096));
+  AddCacheSizeFlag(command, options->cache_bytes);
+  command.callback([=] {
+    complete_input();
+    transfer::RunFileJoin(*options);
+  });
+}
+
 CLI::App& AddExportFlags(CLI::App& command, const std::shared_ptr<transfer::ExportOptions>& options) {
-  command.add_option("--directory", options->directory, "Output directory; missing or empty")
-      ->type_name("DIR")
-      ->required();
+  AddOutputDirectoryFlag(command, options->directory);
   command.add_option("--snapshot", options->snapshot,
                      "One of the two newest snapshots (default: the newest)");
   AddConnectionFlags(command, options->client);
@@ -142,12 +192,7 @@ void AddExportCommand(CLI::App& app) {
   const auto options = std::make_shared<transfer::ExportOptions>();
   CLI::App& command = AddExportFlags(
       *app.add_subcommand("export", "Write the lists of one snapshot as .npy or Parquet files"), options);
-  const auto set_format = [options](const std::string& name) {
-    options->list_format = name == "parquet" ? transfer::ListFormat::kParquet : transfer::ListFormat::kNpy;
-  };
-  command.add_option_function<std::string>("--format", set_format, "The format of the lists")
-      ->check(CLI::IsMember({"npy", "parquet"}))
-      ->default_str("npy");
+  AddListFormatFlag(command, options->list_format);
   command.add_flag("--vectors", options->with_vectors, "Also write the files of a backup");
   AddSignedIdsFlag(command, options->has_signed_ids);
 }
@@ -176,6 +221,7 @@ void AddRestoreCommand(CLI::App& app) {
 void AddTransferCommands(CLI::App& app) {
   AddImportCommand(app);
   AddExportCommand(app);
+  AddJoinCommand(app);
   AddBackupCommand(app);
   AddRestoreCommand(app);
 }

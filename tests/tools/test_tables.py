@@ -258,6 +258,17 @@ def test_part_files_beyond_the_cache_and_parquet_export(empty_cluster, tmp_path)
     assert (users == ids[:, None]).all() and (ranks == [1, 2, 3, 4, 5]).all()
     assert_exact_lists(empty_cluster, items.view("u8"), scores, vectors, ids.view("u8"), vectors)
 
+    flags = [
+        "--directory",
+        tmp_path / "join",
+        "--format=parquet",
+        "--k=5",
+        "--signed-ids",
+        "--cache-size=2KiB",
+    ]
+    subprocess.check_call([BINARY, "join", "--users", directory, "--items", directory, *flags])
+    assert parquet.read_table(tmp_path / "join/neighbors.parquet").sort_by("user") == table
+
 
 def test_quick_start_goes_from_parquet_to_a_feed(tmp_path):
     (bin_directory := tmp_path / "bin").mkdir()

@@ -109,11 +109,14 @@ bool IsUnusedDirectory(const std::filesystem::path& path) {
 
 }  // namespace
 
-void RunExport(const ExportOptions& options) {
-  if (exists(options.directory) && !IsUnusedDirectory(options.directory)) {
+void CheckOutputDirectory(const std::filesystem::path& directory) {
+  if (exists(directory) && !IsUnusedDirectory(directory))
     throw Error(ErrorCode::kInvalid, "--directory {} exists and is not an empty directory",
-                options.directory.string());
-  }
+                directory.string());
+}
+
+void RunExport(const ExportOptions& options) {
+  CheckOutputDirectory(options.directory);
   client::Client client(options.client);
   client.CheckEndpoints();
   if (options.covers_acknowledged_writes && !options.snapshot) PublishAcknowledgedWrites(options.client);

@@ -23,6 +23,9 @@ struct ExportOptions {
   bool has_signed_ids = false;
 };
 
+// Throws Error(kInvalid) unless `directory` is missing or empty.
+void CheckOutputDirectory(const std::filesystem::path& directory);
+
 // Holds a few pages per connection in memory. Reports to the user on the standard streams.
 void RunExport(const ExportOptions& options);
 

@@ -28,24 +28,6 @@ pb::WriteRequest SliceRequest(const pb::WriteRequest& request, uint64_t row_coun
   return slice;
 }
 
-// Reads chunks of one source in ascending order. It opens the source only when it is asked for a chunk.
-class ChunkCursor {
- public:
-  explicit ChunkCursor(const RowSource& source) : source_(source) {}
-
-  formats::TableChunk ReadChunk(size_t chunk_index) {
-    if (!reader_) reader_ = source_.open_reader();
-    formats::TableChunk chunk;
-    for (; next_index_ <= chunk_index; ++next_index_) chunk = reader_->ReadChunk();
-    return chunk;
-  }
-
- private:
-  const RowSource& source_;
-  std::unique_ptr<formats::TableReader> reader_;
-  size_t next_index_ = 0;
-};
-
 class BatchSender {
  public:
   BatchSender(const ImportPlan& plan, const SendOptions& options, ImportProgress& progress,
@@ -64,22 +46,19 @@ class BatchSender {
     }
     std::vector<JobStream> streams;
     for (size_t index = 0; index < plan_.sources.size(); ++index) {
-      if (plan_.sources[index].kind == kind)
-        streams.push_back(CreateStream(plan_.sources[index], batches_by_source[index]));
+      if (plan_.sources[index].kind == kind) streams.push_back(CreateStream(batches_by_source[index]));
     }
     ThreadPool pool(clients_.size());
     RunJobStreams(std::move(streams), pool);
   }
 
  private:
-  JobStream CreateStream(const RowSource& source, std::span<const PlannedBatch*> batches) {
-    return [this, batches, cursor = std::make_shared<ChunkCursor>(source)]() mutable -> Job {
+  JobStream CreateStream(std::span<const PlannedBatch*> batches) {
+    return [this, batches, cursor = std::make_shared<ChunkCursor>()]() mutable -> Job {
       if (batches.empty() || has_failed_) return {};
       const PlannedBatch* const batch = batches.front();
       batches = batches.subspan(1);
-      return [this, batch,
-              chunk = batch->cached_rows ? formats::TableChunk()
-                                         : cursor->ReadChunk(batch->chunk_index)](size_t worker_index) {
+      return [this, batch, chunk = cursor->ReadChunk(plan_, *batch)](size_t worker_index) {
         absl::Cleanup stop_other_streams = [this] { has_failed_ = true; };
         SendBatch(clients_[worker_index], *batch, BuildWriteRequest(plan_, *batch, chunk));
         std::move(stop_other_streams).Cancel();

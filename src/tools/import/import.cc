@@ -39,6 +39,10 @@ void RunImport(const ImportOptions& options) {
   client::Client client(options.send.client);
   client.CheckEndpoints();
   const ImportPlan plan = CheckInput(options, client.GetStatus());
+  if (plan.item_count_without_time > 0) {
+    fmt::print(stderr, "note: {} of {} items have no expire time, and never expire; the first is in {}\n",
+               plan.item_count_without_time, plan.item_count, plan.first_path_without_time);
+  }
   const pb::ClusterStatus cluster = client.GetStatus();  // Other clients may have written meanwhile.
   ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan, options.send.may_resend);
   if (!options.may_replace_rows) CheckRowIndicesAreUnused(plan, progress, cluster);
@@ -57,7 +61,7 @@ void RunImport(const ImportOptions& options) {
 ImportPlan CheckInput(const ImportOptions& options, const pb::ClusterStatus& cluster) {
   // Each thread holds up to about 50 MB of text and decoded rows.
   constexpr size_t kMaxThreadCount = 16;
-  ThreadPool pool(std::min<size_t>(CountUsableCores(), kMaxThreadCount));
+  ThreadPool pool(std::min(options.thread_count, kMaxThreadCount));
   ImportInput input = options.input;
   input.progress_file = options.send.progress_file;
   ImportPlan plan = PlanImport(input, options.send.batch_bytes, options.cache_bytes, cluster, pool);
@@ -75,10 +79,6 @@ ImportPlan CheckInput(const ImportOptions& options, const pb::ClusterStatus& clu
                plan.unread_columns.size() >= kMaxUnreadColumnCount
                    ? fmt::format(", and any others beyond these {}", plan.unread_columns.size())
                    : "");
-  }
-  if (plan.item_count_without_time > 0) {
-    fmt::print(stderr, "note: {} of {} items have no expire time, and never expire; the first is in {}\n",
-               plan.item_count_without_time, plan.item_count, plan.first_path_without_time);
   }
   for (const std::string& name : plan.empty_sources) fmt::print(stderr, "warning: {} has no rows\n", name);
   for (const std::filesystem::path& path : plan.skipped_files)

@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/mutex.h"
+#include "protocol/cluster_config.h"
 #include "protocol/time_limits.h"
 #include "tools/import/job_streams.h"
 #include "tools/import/progress_bar.h"
@@ -54,11 +55,10 @@ formats::TableOptions SelectTableOptions(const ImportInput& input, RowKind kind,
 // Reads every chunk of a plan's sources, and appends a batch for each to the plan.
 class SourceValidator {
  public:
-  SourceValidator(ImportPlan& plan, size_t cache_bytes, size_t row_count_hint, int64_t now_ms,
-                  bool compares_files)
+  SourceValidator(ImportPlan& plan, size_t cache_bytes, size_t row_count_hint, bool compares_files)
       : plan_(plan),
         row_count_hint_(row_count_hint),
-        now_ms_(now_ms),
+
         compares_files_(compares_files),
         free_cache_bytes_(cache_bytes) {}
 
@@ -109,7 +109,7 @@ class SourceValidator {
     batch.content_hash = HashRows(source.kind, rows);
     ChunkDigest digest = ComputeChunkDigest(rows, compares_files_);
     const auto expired_row_count =
-        std::ranges::count_if(rows.expire_times, [&](int64_t time) { return time >= 0 && time <= now_ms_; });
+        std::ranges::count_if(rows.expire_times, [&](int64_t time) { return plan_.IsExpired(time); });
     if (!source.is_array) rows.vectors.shrink_to_fit();
     const size_t byte_count = rows.vectors.capacity() * sizeof(float) +
                               (rows.ids.capacity() + rows.expire_times.capacity()) * sizeof(uint64_t);
@@ -126,7 +126,6 @@ class SourceValidator {
 
   ImportPlan& plan_;
   const size_t row_count_hint_;
-  const int64_t now_ms_;
   const bool compares_files_;
   ProgressBar progress_bar_{"Checking", std::nullopt};
   Mutex mutex_;
@@ -174,7 +173,8 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
                             .is_on_unix_time = IsOnUnixTime(cluster.snapshot_interval_ms(), cutoff_time_ms),
                             .is_restore = input.is_restore,
                             .expire_column = input.table.expire_column,
-                            .ignored_columns = input.ignored_columns},
+                            .ignored_columns = input.ignored_columns,
+                            .dimension_origin = input.dimension_origin},
                   .batch_bytes = batch_bytes};
   const formats::ChunkSize chunk_size{
       .row_count = std::max<size_t>(batch_bytes / ComputeRowBytes(cluster.dimension()), 1),
@@ -190,11 +190,10 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
   std::ranges::move(list_sources(RowKind::kUser, input.users), std::back_inserter(plan.sources));
 
   // Without a schedule, the cluster may be a replay, whose clock is its cutoff time.
-  const int64_t now_ms =
-      cluster.snapshot_interval_ms() > 0 ? absl::ToUnixMillis(absl::Now()) : cutoff_time_ms;
-  std::vector<ChunkDigest> digests = SourceValidator(plan, cache_bytes, chunk_size.row_count, now_ms,
-                                                     !input.may_files_conflict && !input.is_restore)
-                                         .ValidateSources(runner);
+  plan.now_ms = cluster.snapshot_interval_ms() > 0 ? absl::ToUnixMillis(absl::Now()) : cutoff_time_ms;
+  std::vector<ChunkDigest> digests =
+      SourceValidator(plan, cache_bytes, chunk_size.row_count, !input.may_files_conflict && !input.is_restore)
+          .ValidateSources(runner);
   for (size_t index = 0; index < plan.sources.size(); ++index) {
     if (!std::ranges::binary_search(plan.batches, index, {}, &PlannedBatch::source_index))
       plan.empty_sources.push_back(plan.sources[index].name);
@@ -212,16 +211,53 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
   return plan;
 }
 
+uint32_t ReadFirstDimension(const ImportInput& input) {
+  size_t dimension = 0;
+  const auto visit_row = [&](const formats::TableRow& row) {
+    dimension = row.vector.size();
+    if (dimension == 0 || dimension > kMaxDimension)
+      throw Error(ErrorCode::kInvalid, "the vector has dimension {}; expected 1 to {}", dimension,
+                  kMaxDimension);
+  };
+  for (const RowKind kind : {RowKind::kItem, RowKind::kUser}) {
+    const InputFiles& files = kind == RowKind::kItem ? input.items : input.users;
+    PathList skipped_files;
+    for (const RowSource& source :
+         ListRowSources(kind, files, SelectTableOptions(input, kind, files), {.text_row_count = 1},
+                        input.progress_file, skipped_files)) {
+      for (const auto reader = source.open_reader(); const formats::TableChunk chunk = reader->ReadChunk();) {
+        chunk(visit_row);
+        if (dimension > 0) return dimension;
+      }
+    }
+  }
+  throw Error(ErrorCode::kInvalid, "--items and --users have no rows");
+}
+
+formats::TableChunk ChunkCursor::ReadChunk(const ImportPlan& plan, const PlannedBatch& batch) {
+  if (batch.cached_rows) return {};
+  if (!reader_ || source_index_ != batch.source_index) {
+    reader_ = plan.sources[batch.source_index].open_reader();
+    source_index_ = batch.source_index;
+    next_chunk_index_ = 0;
+  }
+  formats::TableChunk chunk;
+  for (; next_chunk_index_ <= batch.chunk_index; ++next_chunk_index_) chunk = reader_->ReadChunk();
+  return chunk;
+}
+
+RowBatch RereadRows(const ImportPlan& plan, const PlannedBatch& batch, const formats::TableChunk& chunk) {
+  const RowSource& source = plan.sources[batch.source_index];
+  RowBatch rows = chunk ? ReadRowBatch(source, chunk, plan.rules, batch.is_superseded.size()) : RowBatch();
+  if (HashRows(source.kind, rows) != batch.content_hash)
+    throw Error(ErrorCode::kInvalid, "{}: the rows changed during the import", source.name);
+  return rows;
+}
+
 pb::WriteRequest BuildWriteRequest(const ImportPlan& plan, const PlannedBatch& batch,
                                    const formats::TableChunk& chunk) {
   const RowSource& source = plan.sources[batch.source_index];
-  RowBatch reread_rows;
-  if (!batch.cached_rows) {
-    if (chunk) reread_rows = ReadRowBatch(source, chunk, plan.rules, batch.is_superseded.size());
-    if (HashRows(source.kind, reread_rows) != batch.content_hash) {
-      throw Error(ErrorCode::kInvalid, "{}: the rows changed during the import", source.name);
-    }
-  }
+  const RowBatch reread_rows = batch.cached_rows ? RowBatch() : RereadRows(plan, batch, chunk);
   const RowBatch& rows = batch.cached_rows ? *batch.cached_rows : reread_rows;
   pb::WriteRequest request;
   if (source.kind == RowKind::kUser) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,7 +22,8 @@ struct ImportInput {
   bool may_files_conflict = false;      // Two files may have different rows for one ID.
   NameSet ignored_columns;
   bool is_restore = false;
-  std::filesystem::path progress_file;  // It is no input, even if a directory or a glob includes it.
+  std::string dimension_origin = "the cluster";  // The error for another dimension names it.
+  std::filesystem::path progress_file;           // It is no input, even if a directory or a glob includes it.
 };
 
 // The rows of one chunk. They form one write request, unless they exceed the batch size or the cluster paces
@@ -38,7 +40,10 @@ struct PlannedBatch {
 
 // Every ID occurs in one batch, so the batches give the same result in any order.
 struct ImportPlan {
+  bool IsExpired(int64_t expire_time_ms) const { return expire_time_ms >= 0 && expire_time_ms <= now_ms; }
+
   RowRules rules;
+  int64_t now_ms = 0;  // It is the time of the cluster when the plan was made.
   size_t batch_bytes = 0;
   // Items precede users, so that each user is searched once, against all items.
   std::vector<RowSource> sources;
@@ -63,8 +68,26 @@ struct ImportPlan {
 ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache_bytes,
                       const pb::ClusterStatus& cluster, ParallelRunner& runner);
 
-// Returns the request with all rows of the batch. Unless they are cached, `chunk` must be the batch's chunk
-// from a new reader of its source. Throws Error(kInvalid) if the rows have changed since PlanImport.
+// Returns the dimension of the first item, or else of the first user. Throws Error(kInvalid) if there is no
+// row, or if it exceeds kMaxDimension.
+uint32_t ReadFirstDimension(const ImportInput& input);
+
+// Reads the chunks of a plan's batches again, in ascending order.
+class ChunkCursor {
+ public:
+  // Returns an empty chunk, without opening the source, if the rows of `batch` are cached.
+  formats::TableChunk ReadChunk(const ImportPlan& plan, const PlannedBatch& batch);
+
+ private:
+  std::unique_ptr<formats::TableReader> reader_;
+  size_t source_index_ = 0;
+  size_t next_chunk_index_ = 0;
+};
+
+// `chunk` comes from a ChunkCursor. Throws Error(kInvalid) if the rows have changed since PlanImport.
+RowBatch RereadRows(const ImportPlan& plan, const PlannedBatch& batch, const formats::TableChunk& chunk);
+
+// Returns the request with all rows of the batch. Calls RereadRows unless they are cached.
 pb::WriteRequest BuildWriteRequest(const ImportPlan& plan, const PlannedBatch& batch,
                                    const formats::TableChunk& chunk);
 

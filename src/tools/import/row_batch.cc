@@ -26,8 +26,8 @@ class RowChecker {
 
   void CheckVector(std::span<const float> vector) const {
     if (vector.size() != rules_.space.dimension) {
-      throw Error(ErrorCode::kInvalid, "the vector has dimension {}, but the cluster has dimension {}{}",
-                  vector.size(), rules_.space.dimension,
+      throw Error(ErrorCode::kInvalid, "the vector has dimension {}, but {} has dimension {}{}",
+                  vector.size(), rules_.dimension_origin, rules_.space.dimension,
                   vector.size() == 1 && !source_.is_array
                       ? fmt::format("; if there is one column per component, {}", formats::kComponentRemedy)
                       : "");

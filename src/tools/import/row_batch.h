@@ -25,6 +25,7 @@ struct RowRules {
   bool is_restore = false;    // Expire times outside the range of the cluster are converted, not refused.
   std::string expire_column;  // Error messages name it.
   NameSet ignored_columns;    // The user has confirmed that these hold no expire times.
+  std::string dimension_origin;
 };
 
 struct RowBatch {

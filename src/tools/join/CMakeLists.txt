@@ -1,0 +1,1 @@
+add_module(join snapknn_backup snapknn_index)
