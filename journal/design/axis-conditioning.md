@@ -45,4 +45,16 @@ Its times overlapped in alternating runs.
 - The thresholds 4 and 3 were not tuned. An imbalance below them stays: the last row reads 2.2 times as many vectors as the one above it.
 - **Filters that are written as penalty components became slower.** With the ALS vectors plus 16 one-hot tags in the items and -1000 in the users, the hits were equal, but a match took 0.28 core-seconds
   instead of 0.09 to 0.15, and a search 2.2 instead of 0.5 to 0.7, with 4 times the reads (one run). The likely cause is that balancing such an axis leaves the users' codes coarse, and makes the items' coarse too.
-  Leaving an axis unchanged if only its users are large, and it would stay large on both sides, has not been tried.
+  Leaving an axis unchanged if only its users are large, and it would stay 16 times as large as the others on both sides, looked like the remedy. It was rejected, because it lost in the test below.
+
+Vectors read by 1,000 searches of 8 among 10,000 items, after the first refit. The vectors have 64 Gaussian components of unit length together and 16 one-hot tags, of which each user penalizes up to four.
+
+| Penalty | No conditioning | Conditioning | Conditioning that skips such axes |
+|---|---|---|---|
+| -2 | 424,412 | 424,412 | 424,412 |
+| -10 | 7,131,220 | 42,210 | 42,210 |
+| -30 | 7,710,345 | 245,027 | 1,619,903 |
+| -100 | 7,710,355 | 885,244 | 7,710,355 |
+| -1000 | 7,710,355 | 7,589,742 | 7,710,355 |
+
+So conditioning helps moderate penalties, and nothing helps a penalty that leaves the other components no bit of the codes. A filter on labels is the remedy for those.

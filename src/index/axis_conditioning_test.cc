@@ -127,6 +127,37 @@ TEST(AxisConditioningTest, ReadsDoNotDependOnTheUnitOrTheEpoch) {
   }
 }
 
+// Items have one of 16 one-hot tags, and each user penalizes a quarter of the tags.
+TEST(AxisConditioningTest, PenaltiesOfTagsCauseFewReadsAfterTheFirstSearch) {
+  constexpr Space kTagSpace{80, Metric::kInnerProduct};
+  constexpr size_t kTagCount = 16;
+  constexpr size_t kUserCount = 1000;
+  constexpr size_t kItemCount = 10'000;
+  std::mt19937 generator(1);
+  const auto draw_vectors = [&](size_t count, size_t tags_per_row, float tag_value) {
+    std::vector<float> vectors(count * kTagSpace.dimension);
+    for (size_t row = 0; row < count; ++row) {
+      const std::span vector = std::span(vectors).subspan(row * kTagSpace.dimension, kTagSpace.dimension);
+      std::ranges::generate(vector.subspan(kTagCount),
+                            [&] { return std::normal_distribution(0.0F, 0.125F)(generator); });
+      for (size_t tag = 0; tag < tags_per_row; ++tag) vector[generator() % kTagCount] = tag_value;
+    }
+    return vectors;
+  };
+  const std::vector<float> users = draw_vectors(kUserCount, 4, -10);
+  ParallelRunner runner;
+  VersionedItemIndex index(kTagSpace);
+  index.InsertItems({CreateIds(kItemCount), draw_vectors(kItemCount, 1, 1)}, runner);
+  const auto count_reads = [&] {
+    return index
+        .SearchBalls({CreateIds(kUserCount), users, std::vector(kUserCount, kUnbounded)}, {kLimit, runner})
+        .read_vector_count;
+  };
+  count_reads();
+  index.IndexItems(runner);
+  EXPECT_LT(count_reads(), 10 * kUserCount * kLimit);
+}
+
 // The items alone do not reveal that the users' last component is large.
 TEST(AxisConditioningTest, MigratesAtOnceIfASearchHasReadMostVectors) {
   std::mt19937 generator(1);

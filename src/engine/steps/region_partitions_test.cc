@@ -1,71 +1,83 @@
-// Each index of a region is fitted for queries like the rows of the other, before its first join.
 #include "engine/steps/region_partitions.h"
 
 #include <gtest/gtest.h>
 
-#include <random>
-
 namespace snapknn::engine::region_partitions_test {
 namespace {
 
-constexpr Space kSpace{16, Metric::kInnerProduct};
-constexpr size_t kRowCount = 1000;
-constexpr uint32_t kLimit = 5;
-constexpr size_t kMaxReadCount = 2 * kRowCount * kLimit;
+using Role = RegionPartitions::Role;
 
-// Only the users are large on axis 0, and only the items on axis 1.
+constexpr Space kSpace{1, Metric::kL2};
+constexpr uint32_t kShardCount = 2;
+constexpr uint64_t kRowCount = 4000;
+
 class RegionPartitionsTest : public testing::Test {
  protected:
+  // The region owns both partitions. Every fourth row has the same vector, so these rows share their storage.
   RegionPartitionsTest() {
-    std::mt19937 generator(1);
-    std::normal_distribution<float> normal;
     for (uint64_t id = 0; id < kRowCount; ++id) {
-      ids_.push_back(id);
-      for (size_t axis = 0; axis < kSpace.dimension; ++axis) {
-        const float scale = axis == 0 ? 1e4F : axis == 1 ? 1e-4F : 1;
-        users_.push_back(normal(generator) * scale);
-        items_.push_back(normal(generator) / scale);
-      }
+      const float coordinate = id % 4 == 0 ? 0 : static_cast<float>(id);
+      items_.AddRow(id, {&coordinate, 1}, index::ItemVersion::kPublished);
+      balls_.AddRow(id, {&coordinate, 1}, {1, 0});
+      ++shard_sizes_[GetShardIndex(id, kShardCount)];
     }
+    SetRoles(Role::kOwner, Role::kOwner);
+    InsertAllRows();
   }
 
-  // Every ball is empty.
-  uint64_t CountMatchReads() {
-    return region_.GetBalls().MatchItems({ids_, items_}, {kLimit, runner_}).read_vector_count;
+  void SetRoles(Role first, Role second) { region_.SetRoles(std::array{first, second}); }
+  void InsertAllRows() {
+    const RowBatch<index::ItemVersion> items{items_.GetSpan()};
+    const RowBatch<Neighbor> balls{balls_.GetSpan()};
+    region_.InsertPage({&items, 1}, {&balls, 1}, 0, runner_);
   }
+  size_t CountRows() const { return region_.GetItems().GetSize() + region_.GetBalls().GetSize(); }
 
-  std::vector<uint64_t> ids_;
-  std::vector<float> users_;
-  std::vector<float> items_;
-  const std::vector<Neighbor> bounds_ = std::vector(kRowCount, Neighbor{-40, 0});
+  row_store::RowCache cache_;
   ParallelRunner runner_;
-  RegionPartitions region_{kSpace, 1, row_store::GetUnlimitedRowCache(), {}};
+  RegionPartitions region_{kSpace, kShardCount, cache_, {}};
+  Rows<index::ItemVersion> items_;
+  BallRows balls_;
+  std::array<size_t, kShardCount> shard_sizes_{};
 };
 
-TEST_F(RegionPartitionsTest, FirstMatchAfterTheInitialJoinReadsNoVector) {
-  region_.GetItems().InsertItems({ids_, items_}, runner_);
-  const index::BallSpan balls{ids_, users_, bounds_};
-  region_.AppendBalls({&balls, 1}, runner_);
-  region_.IndexBalls(runner_);
-  EXPECT_EQ(CountMatchReads(), 0);
+TEST_F(RegionPartitionsTest, ChangeOfOwnerHidesRowsAndEachCallDropsABoundedNumber) {
+  constexpr size_t kMaxCount = 100;
+  SetRoles(Role::kOwner, Role::kNone);
+  EXPECT_EQ(CountRows(), 2 * kRowCount);
+  EXPECT_EQ(region_.CountOwnedBalls(), shard_sizes_[0]);
+  while (region_.HasStaleRows()) {
+    const size_t row_count = CountRows();
+    region_.DropStaleRows(kMaxCount, runner_);
+    ASSERT_LE(row_count - CountRows(), 2 * kMaxCount);
+  }
+  EXPECT_FALSE(region_.HasHiddenRows());
+  for (uint64_t id = 0; id < kRowCount; ++id) {
+    ASSERT_EQ(region_.GetItems().ContainsItem(id), region_.IsOwned(id)) << id;
+    ASSERT_EQ(region_.GetBalls().ContainsBall(id), region_.IsOwned(id)) << id;
+  }
 }
 
-TEST_F(RegionPartitionsTest, FirstJoinsAfterATransferReadFewVectors) {
-  const std::vector versions(kRowCount, index::ItemVersion::kPublished);
-  RowBatch<index::ItemVersion> items;
-  items.ids = ids_;
-  items.vectors = items_;
-  items.attributes = versions;
-  RowBatch<Neighbor> balls;
-  balls.ids = ids_;
-  balls.vectors = users_;
-  balls.attributes = bounds_;
-  region_.InsertPage({&items, 1}, {&balls, 1}, 0, runner_);
-  EXPECT_EQ(CountMatchReads(), 0);
-  EXPECT_LT(region_.GetItems()
-                .SearchBalls({ids_, users_, std::vector(kRowCount, kUnbounded)}, {kLimit, runner_})
-                .read_vector_count,
-            kMaxReadCount);
+TEST_F(RegionPartitionsTest, RepeatedPageInsertsNothing) {
+  InsertAllRows();
+  EXPECT_EQ(CountRows(), 2 * kRowCount);
+  EXPECT_EQ(region_.CountOwnedBalls(), kRowCount);
+}
+
+TEST_F(RegionPartitionsTest, ReturningPartitionKeepsItsItemsButNoOutdatedBall) {
+  region_.MarkComplete(1);
+  SetRoles(Role::kOwner, Role::kNone);
+  SetRoles(Role::kOwner, Role::kIncoming);
+  EXPECT_TRUE(region_.IsMissing(1, Role::kIncoming));
+  EXPECT_EQ(region_.GetItems().GetSize(), kRowCount);
+  EXPECT_EQ(region_.GetBalls().GetSize(), shard_sizes_[0]);
+
+  InsertAllRows();
+  region_.MarkComplete(1);
+  EXPECT_EQ(region_.CountOwnedBalls(), shard_sizes_[0]);
+  SetRoles(Role::kOwner, Role::kOwner);
+  EXPECT_FALSE(region_.IsMissing(1, Role::kOwner));
+  EXPECT_EQ(region_.CountOwnedBalls(), kRowCount);
 }
 
 }  // namespace
