@@ -5,6 +5,8 @@
 #include "base/probe.h"
 #include "index/ball_matcher.h"
 
+#include "index/label_matcher.h"
+
 namespace snapknn::index {
 namespace {
 
@@ -99,7 +101,7 @@ std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGenerat
 
 }  // namespace
 
-void BallIndex::AppendBalls(std::span<const BallSpan> batches, ParallelRunner& runner) {
+void BallIndex::AppendBalls(std::span<const BallSpan> batches, ParallelRunner& runner, const std::function<bool(TagView)>& is_selective) {
   const size_t row_bytes = table_.GetStore().GetRowBytes();
   const size_t vector_bytes = row_bytes - sizeof(Neighbor);
   std::vector<std::pair<const BallSpan*, size_t>> balls;
@@ -117,7 +119,9 @@ void BallIndex::AppendBalls(std::span<const BallSpan> batches, ParallelRunner& r
         std::byte* bytes = &rows[index * row_bytes];
         std::memcpy(bytes, &std::as_bytes(batch->vectors)[row * vector_bytes], vector_bytes);
         std::memcpy(bytes + vector_bytes, &batch->bounds[row], sizeof(Neighbor));
-        entries[index] = {batch->ids[row], bytes, kAllViews};
+        const TagView filter = GetRowTag(batch->filters, row);
+const bool is_wide = !filter.IsEmpty() && (batch->bounds[row] == kUnbounded || (is_selective && is_selective(filter)));
+entries[index] = {batch->ids[row], bytes, kAllViews, filter, !is_wide};
       }
     });
     table_.AddEntries(entries, runner);
@@ -147,7 +151,8 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options, siz
     std::ranges::move(MatchGeneration(table_, *generation, distinct_items, options, min_queries_per_sphere_,
                                       thread_bytes, handle_hits),
                       std::back_inserter(results));
-  JoinResult result = CombineResults(std::move(results));
+  results.push_back(MatchByLabels(table_, codes_.GetSpace(), items, options, thread_bytes, handle_hits));
+JoinResult result = CombineResults(std::move(results));
   GetJoinHistory().RecordCost(result.scanned_pair_count, result.read_vector_count);
   return result;
 }

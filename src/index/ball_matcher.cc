@@ -11,12 +11,14 @@ using kernel::kBlockRowCount;
 
 DistinctItems::DistinctItems(ItemSpan items) : ids_(items.ids.size()) {
   const size_t dimension = items.vectors.size() / items.ids.size();
-  absl::flat_hash_map<std::string_view, uint32_t> queries_by_vector(items.ids.size());
+  absl::flat_hash_map<std::pair<std::string_view, TagView>, uint32_t> queries_by_vector(items.ids.size());
   std::vector<uint32_t> queries;
   for (size_t item = 0; item < items.ids.size(); ++item) {
     CountIterationAndYield();
     const std::span<const float> vector = items.vectors.subspan(item * dimension, dimension);
-    const auto [entry, is_new] = queries_by_vector.try_emplace(ViewBytes(vector), vectors_.size());
+    const TagView labels = GetRowTag(items.labels, item);
+const auto [entry, is_new] = queries_by_vector.try_emplace({ViewBytes(vector), labels}, vectors_.size());
+if (is_new && !items.labels.empty()) labels_.push_back(labels);
     if (is_new) vectors_.push_back(vector.data());
     queries.push_back(entry->second);
   }
@@ -27,6 +29,15 @@ DistinctItems::DistinctItems(ItemSpan items) : ids_(items.ids.size()) {
   for (size_t item = items.ids.size(); item-- > 0;) ids_[--id_offsets_[queries[item]]] = items.ids[item];
   for (size_t query = 0; query < vectors_.size(); ++query)
     std::sort(ids_.begin() + id_offsets_[query], ids_.begin() + id_offsets_[query + 1]);
+}
+
+std::optional<TagTester> BallMatcher::CreateTagTester() const {
+if (table_.GetTags().IsUnused()) return std::nullopt;
+return TagTester(table_.GetTags(), RowKind::kUser, [this](uint32_t query) -> std::optional<TagView> {
+if (cover_ == nullptr) return items_.GetLabels(query);
+if (query < cover_->sphere_count) return std::nullopt;
+return items_.GetLabels(cover_->uncovered_indices[query - cover_->sphere_count]);
+});
 }
 
 const float* BallMatcher::GetRowTolerances(const CodeBlock& block) {

@@ -9,21 +9,23 @@
 
 namespace snapknn::index {
 
-// A batch of items in which identical vectors form one query.
+// A batch of items in which those with identical vectors and labels form one query.
 class DistinctItems {
  public:
-  // `items` must not be empty, and its vectors must outlive this object.
+  // `items` must not be empty, and its vectors and labels must outlive this object.
   explicit DistinctItems(ItemSpan items);
 
   std::span<const float* const> GetVectors() const { return vectors_; }
-  // Returns the IDs of the items that have the query's vector, in ascending order.
+  TagView GetLabels(size_t query) const { return labels_.empty() ? TagView() : labels_[query]; }
+// Returns the IDs of the query's items, in ascending order.
   std::span<const uint64_t> GetIds(size_t query) const {
     return std::span(ids_).subspan(id_offsets_[query], id_offsets_[query + 1] - id_offsets_[query]);
   }
 
  private:
   std::vector<const float*> vectors_;
-  std::vector<uint32_t> id_offsets_;
+  std::vector<TagView> labels_;
+std::vector<uint32_t> id_offsets_;
   std::vector<uint64_t> ids_;
 };
 
@@ -43,7 +45,9 @@ class BallMatcher : public CandidateSink {
   // JoinOptions::marks_bursts.
   void EnableBurstMarkers(const QueryCover& cover) { cover_ = &cover; }
 
-  const float* GetRowTolerances(const CodeBlock& block) override;
+  // Returns the test of the items' labels. The spheres of a cover stand for any labels.
+std::optional<TagTester> CreateTagTester() const override;
+const float* GetRowTolerances(const CodeBlock& block) override;
   void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
   // Returns the hits of all candidates since the last call. Their balls must get no further candidates.
   // Whenever the hits exceed `max_hit_count`, they go to `handle_hits` instead.

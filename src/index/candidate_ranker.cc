@@ -26,7 +26,7 @@ CandidateRanker::CandidateRanker(const RowTable& table, const CodeGeneration& co
   states_.reserve(queries.size());
   for (uint32_t index = 0; index < queries.size(); ++index) {
     const auto& [query, point, terms] = queries[index];
-    has_filters_ |= query.after || !query.excluded_ids.empty();
+    has_skipped_ids_ |= query.after || !query.excluded_ids.empty();
     std::copy_n(point, width, &batch_.points[index * width]);
     batch_.tolerances.push_back(transform.ComputeTolerance(terms, query.bound.distance));
     states_.push_back(
@@ -34,6 +34,11 @@ CandidateRanker::CandidateRanker(const RowTable& table, const CodeGeneration& co
          query.after ? transform.ComputeInnerTolerance(terms, query.after->distance) : -kInfinity});
     SetRank(index, query.limit);
   }
+}
+
+std::optional<TagTester> CandidateRanker::CreateTagTester() const {
+if (std::ranges::all_of(queries_, [](const MappedQuery& mapped) { return mapped.query.filter.IsEmpty(); })) return std::nullopt;
+return TagTester(table_.GetTags(), RowKind::kItem, [this](uint32_t query) { return queries_[query].query.filter; });
 }
 
 void CandidateRanker::SetRank(uint32_t query, uint32_t rank) {
@@ -63,7 +68,7 @@ void CandidateRanker::AddCandidates(const CodeBlock& block, std::span<const Cand
 
 void CandidateRanker::AddCandidate(const CandidatePair& pair, RowId row) {
   Candidate candidate{pair.tolerance.likely_upper_bound, pair.tolerance.lower_bound, row};
-  if (has_filters_) {
+  if (has_skipped_ids_) {
     if (!IsEligible(pair, row)) return;
     // A row that may precede the `after` key must be scored, but must not count toward the limit.
     if (candidate.min_tolerance <= states_[pair.query].after_tolerance)

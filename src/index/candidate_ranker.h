@@ -7,7 +7,7 @@
 
 namespace snapknn::index {
 
-// Adds the IDs of `row` that `query` admits to `collector`.
+// Adds the IDs of `row` that `query` admits to `collector`. The row must pass the query's filter.
 inline void CollectRow(const RowTable& table, View view, RowId row, double distance, const ItemQuery& query,
                        HitCollector& collector) {
   if (distance > collector.GetBound().distance) return;
@@ -53,7 +53,8 @@ class CandidateRanker : public CandidateSink {
 
   // Sets the number of threads that may call AddCandidates at once. A single thread takes no lock.
   void SetScannerCount(size_t count) { is_shared_ = count > 1; }
-  void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
+  std::optional<TagTester> CreateTagTester() const override;
+void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
   // Until the next LowerTolerance, only sample trees may give the query candidates, and its tolerance falls
   // to a value within which all trees very likely hold enough items. The query must have no candidates yet.
   void StartGuess(uint32_t query);
@@ -109,7 +110,7 @@ class CandidateRanker : public CandidateSink {
   const View view_;
   const std::span<const MappedQuery> queries_;
   const Mode mode_;
-  bool has_filters_ = false;  // Some query has excluded IDs or an `after` key.
+  bool has_skipped_ids_ = false;  // Some query has excluded IDs or an `after` key.
   bool is_shared_ = true;
   QueryPoints batch_;
   std::vector<CandidateList> lists_;

@@ -42,6 +42,7 @@ CellScanner::CellScanner(const CodeGeneration& codes, const QueryPoints& batch, 
       main_planner_(shape_),
       sample_planner_(shape_),
       chunk_(codes.GetTransform(), kernel_, batch),
+tag_tester_(sink.CreateTagTester()),
       block_list_(chunk_.GetCapacity()),
       strip_lists_(kStripCount * chunk_.GetCapacity()),
       candidates_(kMaxPairCount) {}
@@ -61,7 +62,8 @@ void CellScanner::ScanSubtrees(const Cell& cell, std::span<const uint32_t> queri
       for (; end < max_end && sorted_scales_[end] <= kMaxScaleRatio * sorted_scales_[first]; ++end)
         scale = std::max(scale, sorted_scales_[end]);
       chunk_.EncodeQueries(cell, std::span(sorted_queries_).subspan(first, end - first), scale);
-      ScanChunk(subtrees);
+      if (tag_tester_) tag_tester_->SelectQueries(chunk_.GetBatchIndices());
+ScanChunk(subtrees);
     }
   }
 }
@@ -235,10 +237,11 @@ void CellScanner::SendCandidates(const CodeBlock& block, size_t strip, QueryList
   float values[kMaxPairCount + kernel::kListPadding];
   const float* tolerances = sink_.GetRowTolerances(block);
   // The extra reach is computed again, because it depends on tolerances that the sink may have lowered.
-  const size_t pair_count = kernel_.estimate_pairs(
+  size_t pair_count = kernel_.estimate_pairs(
       chunk_.CreateStripTest(block, tolerances, chunk_.ComputeExtraReach(block.box), shape_.level_count - 1),
       chunk_.GetFineCodes(), strip, list, {pairs, values});
-  const ToleranceEstimator estimator = chunk_.GetEstimator();
+  if (tag_tester_) pair_count = tag_tester_->FilterPairs(block, {pairs, values}, pair_count);
+const ToleranceEstimator estimator = chunk_.GetEstimator();
   size_t count = 0;
   for (size_t index = 0; index < pair_count; ++index) {
     const uint32_t query = pairs[index] / kBlockRowCount;

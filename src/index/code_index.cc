@@ -47,7 +47,7 @@ void CodeIndex::ApplyChanges(RowTable& table, ParallelRunner& runner) {
   for (const RowId row : rows) {
     CountIterationAndYield();
     if (!locator_->IsIndexed(row)) {
-      if (table.IsLive(row)) new_rows_.push_back(row);
+      if (table.NeedsCodes(row)) new_rows_.push_back(row);
     } else if (table.IsLive(row)) {
       locator_->SetViews(row, table.GetViews(row));
     } else {
@@ -79,7 +79,7 @@ void CodeIndex::IndexNewRows(const RowTable& table, ParallelRunner& runner, bool
   // Only the shared rows are out of order, and this algorithm is linear for nearly sorted input.
   boost::sort::spinsort(rows.begin(), rows.end());
   rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
-  std::erase_if(rows, [&](RowId row) { return !table.IsLive(row); });
+  std::erase_if(rows, [&](RowId row) { return !table.NeedsCodes(row); });
   if (rows.empty() && !generation_) return;
 
   const size_t new_row_count = rows.size();

@@ -11,22 +11,29 @@
 #include "base/parallel.h"
 #include "base/space.h"
 
+#include "index/tag.h"
+
 namespace snapknn::index {
 
 // Items with distinct IDs. `vectors` is row-major.
 struct ItemSpan {
   std::span<const uint64_t> ids;
   std::span<const float> vectors;
+ std::span<const Tag> labels = {};  // This column is empty if no item has labels.
+
 };
 
-// Users with distinct IDs. An item is inside user i's ball if its key is less than or equal to bounds[i].
+// Users with distinct IDs. An item is inside user i's ball if it passes filters[i] and its key is at most
+// bounds[i].
 struct BallSpan {
   std::span<const uint64_t> ids;
   std::span<const float> vectors;
   std::span<const Neighbor> bounds;
+ std::span<const Tag> filters = {};  // This column is empty if no user has a filter.
+
 };
 
-// Requests the best `limit` items whose keys are above `after` and at most `bound`.
+// Requests the best `limit` items that pass `filter` and whose keys are above `after` and at most `bound`.
 struct ItemQuery {
   bool ExcludesItem(uint64_t id) const { return std::ranges::binary_search(excluded_ids, id); }
 
@@ -35,6 +42,7 @@ struct ItemQuery {
   Neighbor bound = kUnbounded;
   std::optional<Neighbor> after;
   std::span<const uint64_t> excluded_ids;  // These are in ascending order.
+ TagView filter = {};
 };
 
 struct Hit {

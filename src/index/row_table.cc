@@ -5,6 +5,8 @@
 #include <cstring>
 #include <queue>
 
+#include <bit>
+
 #include "base/error.h"
 #include "base/scheduling.h"
 
@@ -73,12 +75,30 @@ void RowTable::AddEntries(std::span<const NewEntry> entries, ParallelRunner& run
     AddEntryBatch(entries.subspan(first, std::min(batch_size, entries.size() - first)), runner);
 }
 
-RowChecksum RowTable::ComputeChecksum(const std::byte* row_bytes) const {
-  if (!has_bounds_) return ComputeVectorChecksum({row_bytes, store_.GetRowBytes()});
+void RowTable::VisitUnindexedRows(absl::FunctionRef<void(RowId)> visit) const {
+for (RowId word = 0; word < unindexed_rows_.size(); ++word) {
+for (uint64_t bits = unindexed_rows_[word]; bits != 0; bits &= bits - 1) visit(64 * word + std::countr_zero(bits));
+}
+}
+
+void RowTable::SetRowTag(RowId row, TagView tag, bool is_indexed) {
+if (!has_bounds_ && tag != GetTag(row)) {
+label_postings_.RemoveRow(row, GetTag(row));
+label_postings_.AddRow(row, tag);
+}
+tags_.SetTag(row, tag);
+if (is_indexed != IsUnindexed(row)) return;
+unindexed_rows_.resize(std::max<size_t>(unindexed_rows_.size(), row / 64 + 1));
+unindexed_rows_[row / 64] ^= uint64_t{1} << row % 64;
+}
+
+RowChecksum RowTable::ComputeChecksum(const NewEntry& entry) const {
+const std::byte* row_bytes = entry.row_bytes;
+if (!has_bounds_) return ComputeVectorChecksum({row_bytes, store_.GetRowBytes()}) ^ entry.tag.GetChecksum();
   const size_t vector_bytes = store_.GetRowBytes() - sizeof(Neighbor);
   Neighbor bound;
   std::memcpy(&bound, row_bytes + vector_bytes, sizeof(bound));
-  return ComputeVectorChecksum({row_bytes, vector_bytes}) ^ ComputeBoundChecksum(bound);
+  return ComputeVectorChecksum({row_bytes, vector_bytes}) ^ ComputeBoundChecksum(bound) ^ entry.tag.GetChecksum();
 }
 
 void RowTable::AddEntryBatch(std::span<const NewEntry> entries, ParallelRunner& runner) {
@@ -86,7 +106,7 @@ void RowTable::AddEntryBatch(std::span<const NewEntry> entries, ParallelRunner& 
   std::vector<uint8_t> have_shared_row(entries.size());
   runner.VisitRanges(entries.size(), kTaskEntryCount, [&](size_t first, size_t end) {
     for (size_t index = first; index < end; ++index) {
-      hashes[index] = XXH3_64bits(entries[index].row_bytes, store_.GetRowBytes());
+      hashes[index] = XXH3_64bits(entries[index].row_bytes, store_.GetRowBytes()) ^ entries[index].tag.GetHash();
       have_shared_row[index] = GetSharedRows(hashes[index]).contains(hashes[index]);
     }
   });
@@ -140,12 +160,13 @@ std::vector<RowId> RowTable::AddUnsharedEntries(std::span<const NewEntry> entrie
     CountIterationAndYield();
     const NewEntry& entry = entries[indices[position]];
     row_entries_[rows[position]] = {entry.id, 0};
-    SetViews(rows[position], entry.views);
+    SetRowTag(rows[position], entry.tag, entry.is_indexed);
+SetViews(rows[position], entry.views);
     tasks[id_table_.GetStripeIndex(entry.id) * tasks.size() / kStripeCount].push_back(rows[position]);
   }
   runner.VisitRanges(rows.size(), kTaskEntryCount, [&](size_t first, size_t end) {
     for (size_t position = first; position < end; ++position)
-      row_entries_[rows[position]].checksum = ComputeChecksum(sources[position]);
+      row_entries_[rows[position]].checksum = ComputeChecksum(entries[indices[position]]);
   });
   runner.RunTasks(tasks.size(), [&](size_t task) {
     const std::vector<RowId>& task_rows = tasks[task];
@@ -162,8 +183,7 @@ bool RowTable::AddSharedEntry(const NewEntry& entry, uint64_t hash, RowId candid
   SharedRows& shared_rows = GetSharedRows(hash);
   auto shared_row = shared_rows.find(hash);
   const RowId row = shared_row == shared_rows.end() ? candidate : shared_row->second.row;
-  if (row == kNoRow || !IsLive(row) ||
-      std::memcmp(store_.ReadRow(row).GetData(), entry.row_bytes, store_.GetRowBytes()) != 0)
+  if (row == kNoRow || !IsLive(row) || GetTag(row) != entry.tag || std::memcmp(store_.ReadRow(row).GetData(), entry.row_bytes, store_.GetRowBytes()) != 0)
     return false;
   if (shared_row == shared_rows.end()) {
     const Entry first_entry = std::exchange(row_entries_[row], {hash, kSharedRow});
@@ -172,7 +192,7 @@ bool RowTable::AddSharedEntry(const NewEntry& entry, uint64_t hash, RowId candid
     id_count_ -= HasView(first_entry.views, kCurrentView) ? 1 : 0;
     CreateSharedEntry(shared_row->second, first_entry);
   }
-  CreateSharedEntry(shared_row->second, {entry.id, entry.views, ComputeChecksum(entry.row_bytes)});
+  CreateSharedEntry(shared_row->second, {entry.id, entry.views, ComputeChecksum(entry)});
   return true;
 }
 
@@ -211,7 +231,8 @@ void RowTable::EraseEntry(EntryIndex index) {
     GetSharedRows(hash).erase(hash);
   }
   row_entries_[row].views = 0;
-  store_.FreeRow(row);
+  SetRowTag(row, {}, /*is_indexed=*/true);
+store_.FreeRow(row);
 }
 
 void RowTable::StoreViews(EntryIndex index, ViewSet views) {

@@ -30,7 +30,9 @@ struct StoredRows {
     }
   }
 
-  RowPoints MapRows(const CoordinateTransform& transform) const {
+  Neighbor GetBound(Space space, size_t index) const { return GetStoredBound(space, reinterpret_cast<const std::byte*>(vectors[index])); }
+
+RowPoints MapRows(const CoordinateTransform& transform) const {
     RowPoints rows{std::vector<float>(vectors.size() * transform.GetPointWidth()),
                    std::vector<float>(vectors.size())};
     transform.MapIndexRows(vectors, bound_distances, rows.points.data(), rows.tolerances.data());

@@ -1,0 +1,50 @@
+// Finds the rows that have a rare label, so that a selective filter needs no scan.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "index/tag.h"
+
+namespace snapknn::index {
+
+// A label is known only by its 32-bit hash, so the results include every row that passes, and a few others.
+// Const methods may run concurrently.
+class LabelPostings {
+ public:
+  // Once a label has had more than `max_list_size` rows, it has only a count until its last row is removed.
+  explicit LabelPostings(size_t max_list_size) : max_list_size_(max_list_size) {}
+
+  void AddRow(uint32_t row, TagView labels);
+  void RemoveRow(uint32_t row, TagView labels);
+
+  // Returns whether FindRows would return a value.
+  bool IsSelective(TagView filter, size_t max_count) const { return FindClause(filter, max_count) > 0; }
+  // Returns the ascending rows of the filter's rarest clause, if its labels list at most `max_count` rows.
+  std::optional<std::vector<uint32_t>> FindRows(TagView filter, size_t max_count) const;
+
+ private:
+  static constexpr uint32_t kUnlisted = UINT32_MAX;
+  static constexpr size_t kStripeCount = 64;
+
+  struct Posting {
+    uint32_t row_count = 0;
+    uint32_t value = 0;  // This is kUnlisted, the only row, or an index into lists_.
+  };
+
+  static size_t GetStripeIndex(uint32_t hash) { return hash % kStripeCount; }
+  Posting GetPosting(uint32_t hash) const;
+  // Returns the group of that clause, or 0.
+  uint32_t FindClause(TagView filter, size_t max_count) const;
+  void FreeList(uint32_t index);
+
+  size_t max_list_size_;
+  // The stripes bound the time and the memory of a rehash. There are none before the first label.
+  std::vector<absl::flat_hash_map<uint32_t, Posting>> stripes_;
+  row_store::PagedVector<std::vector<uint32_t>> lists_;
+  std::vector<uint32_t> free_lists_;
+};
+
+}  // namespace snapknn::index
