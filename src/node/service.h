@@ -75,6 +75,7 @@ struct SearchRequest {
   bool with_scores = false;
   std::optional<SearchCursor> after;
   std::string excluded_ids;  // Packed uint64.
+  std::string filter;        // In the encoding of protocol/labels.h.
   Subject subject = Subject::kVector;
   std::string vector;       // Packed float32, with kVector.
   uint64_t subject_id = 0;  // With kUser and kItem.

@@ -12,16 +12,19 @@
 #include "base/error.h"
 #include "base/large_strings.h"
 #include "protocol/cluster_config.h"
+#include "protocol/label_column.h"
 #include "protocol/metadata.pb.h"
 
 namespace snapknn {
 namespace {
 
 // A content hash covers the first kAlwaysHashedBlobCount blobs, and the others up to the last nonempty one. A
-// request of format version 1, which had no others, therefore keeps its hash.
+// request of format version 1, which had no others, therefore keeps its hash. The same holds for a request
+// with a SOURCE and kAlwaysHashedSourceBlobCount.
 constexpr size_t kAlwaysHashedBlobCount = 7;
+constexpr size_t kAlwaysHashedSourceBlobCount = 11;
 
-std::array<std::string_view, 11> GetBlobs(const pb::WriteRequest& request) {
+std::array<std::string_view, 19> GetBlobs(const pb::WriteRequest& request) {
   return {request.item_ids(),
           request.item_vectors(),
           request.expire_times(),
@@ -32,7 +35,15 @@ std::array<std::string_view, 11> GetBlobs(const pb::WriteRequest& request) {
           request.excluded_user_ids(),
           request.excluded_item_ids(),
           request.updated_item_ids(),
-          request.updated_item_vectors()};
+          request.updated_item_vectors(),
+          request.item_label_ends(),
+          request.item_labels(),
+          request.relabeled_item_ids(),
+          request.relabeled_label_ends(),
+          request.relabeled_labels(),
+          request.filtered_user_ids(),
+          request.user_filter_ends(),
+          request.user_filters()};
 }
 
 size_t CountIds(std::string_view keyword, std::string_view ids) {
@@ -117,6 +128,16 @@ void ValidateExclusions(const pb::WriteRequest& request) {
   }
 }
 
+// The encoders of protocol/labels.h have validated the contents of the rows.
+void ValidateColumn(std::string_view keyword, std::string_view ids, LabelColumn column) {
+  const size_t id_count = ids.size() / sizeof(uint64_t);
+  if (column.ends.empty() && column.data.empty()) return;
+  if (column.GetRowCount() != id_count) {
+    throw Error(ErrorCode::kInvalid, "{} has {} rows, but there are {} IDs", keyword, column.GetRowCount(),
+                id_count);
+  }
+}
+
 void ValidateSource(const pb::WriteRequest::Source& source) {
   if (source.name().empty() || source.name().size() > kMaxSourceNameBytes) {
     throw Error(ErrorCode::kInvalid, "SOURCE name has {} bytes, but must have 1 to {}", source.name().size(),
@@ -184,6 +205,14 @@ void MoveIntoBatch(pb::WriteRequest request, std::string& batch) {
            {Request::kExcludedItemIdsFieldNumber, request.mutable_excluded_item_ids()},
            {Request::kUpdatedItemIdsFieldNumber, request.mutable_updated_item_ids()},
            {Request::kUpdatedItemVectorsFieldNumber, request.mutable_updated_item_vectors()},
+           {Request::kItemLabelEndsFieldNumber, request.mutable_item_label_ends()},
+           {Request::kItemLabelsFieldNumber, request.mutable_item_labels()},
+           {Request::kRelabeledItemIdsFieldNumber, request.mutable_relabeled_item_ids()},
+           {Request::kRelabeledLabelEndsFieldNumber, request.mutable_relabeled_label_ends()},
+           {Request::kRelabeledLabelsFieldNumber, request.mutable_relabeled_labels()},
+           {Request::kFilteredUserIdsFieldNumber, request.mutable_filtered_user_ids()},
+           {Request::kUserFilterEndsFieldNumber, request.mutable_user_filter_ends()},
+           {Request::kUserFiltersFieldNumber, request.mutable_user_filters()},
        })) {
     if (blob == nullptr || blob->size() < kLargeStringBytes) continue;
     large_fields.emplace_back(number, std::move(*blob));
@@ -194,6 +223,19 @@ void MoveIntoBatch(pb::WriteRequest request, std::string& batch) {
     batch += EncodeFieldHeader(number, blob.size());
     MoveBytes(std::move(blob), batch);
   }
+}
+
+size_t CountChangedUsers(const pb::WriteRequest& request) {
+  const std::string_view user_ids = request.user_ids();
+  const std::string_view filtered_ids = request.filtered_user_ids();
+  size_t byte_count = user_ids.size() + filtered_ids.size();
+  for (size_t row = 0, next = 0; row < user_ids.size() / sizeof(uint64_t); ++row) {
+    if (next == filtered_ids.size() / sizeof(uint64_t)) break;
+    if (LoadValue<uint64_t>(user_ids, row) != LoadValue<uint64_t>(filtered_ids, next)) continue;
+    ++next;
+    byte_count -= sizeof(uint64_t);
+  }
+  return byte_count / sizeof(uint64_t);
 }
 
 size_t GetPayloadBytes(const pb::WriteRequest& request) {
@@ -213,12 +255,17 @@ void ValidateWrite(Space space, const pb::WriteRequest& request) {
   }
   RequireDistinctIds({{"ITEMS", request.item_ids()},
                       {"EXPIRE", request.expired_item_ids()},
-                      {"UPDATEITEMS", request.updated_item_ids()}});
+                      {"UPDATEITEMS", request.updated_item_ids()},
+                      {"RELABEL", request.relabeled_item_ids()}});
+  RequireDistinctIds({{"FILTERS", request.filtered_user_ids()}});
   RequireDistinctIds({{"USERS", request.user_ids()}, {"DELUSERS", request.deleted_user_ids()}});
   ValidateVectors(space, "ITEMS", request.item_ids(), request.item_vectors());
   ValidateVectors(space, "USERS", request.user_ids(), request.user_vectors());
   ValidateVectors(space, "UPDATEITEMS", request.updated_item_ids(), request.updated_item_vectors());
   ValidateExclusions(request);
+  ValidateColumn("LABELS", request.item_ids(), GetItemLabels(request));
+  ValidateColumn("RELABEL", request.relabeled_item_ids(), GetRelabeledLabels(request));
+  ValidateColumn("FILTERS", request.filtered_user_ids(), GetUserFilters(request));
   if (request.has_expire_times()) ValidateExpireTimes(request);
   if (request.has_source()) ValidateSource(request.source());
 }
@@ -230,8 +277,8 @@ TokenRecord CreateTokenRecord(const pb::WriteRequest& request, uint64_t position
   };
   const auto blobs = GetBlobs(request);
   size_t blob_count = blobs.size();
-  while (!request.has_source() && blob_count > kAlwaysHashedBlobCount && blobs[blob_count - 1].empty())
-    --blob_count;
+  const size_t min_blob_count = request.has_source() ? kAlwaysHashedSourceBlobCount : kAlwaysHashedBlobCount;
+  while (blob_count > min_blob_count && blobs[blob_count - 1].empty()) --blob_count;
   std::ranges::for_each(std::span(blobs).first(blob_count), hash_bytes);
   if (request.has_source()) {
     hash_bytes(request.source().name());

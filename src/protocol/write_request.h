@@ -29,6 +29,10 @@ void NormalizeExpireTimes(pb::WriteRequest& request);
 // them.
 void MoveIntoBatch(pb::WriteRequest request, std::string& batch);
 
+// Returns an upper bound on the distinct IDs of USERS and FILTERS. It is exact if FILTERS has only IDs of
+// USERS, in the same order, or none of them.
+size_t CountChangedUsers(const pb::WriteRequest& request);
+
 // Returns the total size of the request's blobs.
 size_t GetPayloadBytes(const pb::WriteRequest& request);
 

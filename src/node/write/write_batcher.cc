@@ -18,8 +18,12 @@ constexpr uint64_t kMaxRunningBatchCount = 2;
 
 pb::WriteSummary CountRows(const pb::WriteRequest& request) {
   pb::WriteSummary summary;
-  summary.set_item_count((request.item_ids().size() + request.updated_item_ids().size()) / sizeof(uint64_t));
-  summary.set_user_count(request.user_ids().size() / sizeof(uint64_t));
+  summary.set_item_count(
+      (request.item_ids().size() + request.updated_item_ids().size() + request.relabeled_item_ids().size()) /
+      sizeof(uint64_t));
+  summary.set_user_count(CountChangedUsers(request));
+  summary.set_label_bytes(request.item_labels().size() + request.relabeled_labels().size());
+  summary.set_filter_bytes(request.user_filters().size());
   summary.set_exclusion_count(request.excluded_user_ids().size() / sizeof(uint64_t));
   return summary;
 }
