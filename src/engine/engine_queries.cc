@@ -61,7 +61,8 @@ Task<pb::SearchSubjectsReply> Engine::ReadSearchSubjects(pb::SearchSubjectsReque
       for (const pb::SearchSubjectsRequest::Subject& subject : request.subjects()) {
         *reply.add_subjects() = ReadSearchSubject(GetPrimaryShard(subject.id()), subject, published_round_,
                                                   request.max_exclusion_bytes());
-        exclusion_bytes += reply.subjects().rbegin()->excluded_ids().size();
+        const pb::SearchSubjectsReply::Subject& added = *reply.subjects().rbegin();
+        exclusion_bytes += added.excluded_ids().size() + added.filter().size();
         if (exclusion_bytes > request.max_reply_bytes()) break;
       }
     });

@@ -15,6 +15,7 @@ pb::InspectReply InspectShard(const Shard& shard, const pb::InspectRequest& requ
       if (user.state == UserState::kAbsent) return;
       reply.set_is_present(true);
       reply.set_vector(shard.users->ReadVector(user));
+      reply.mutable_filter()->assign(shard.users->GetFilter(user).GetBytes());
       reply.set_list_length(user.list.GetSize());
       if (user.list.GetBall() != kUnbounded)
         reply.set_ball_score(ConvertDistanceToScore(metric, user.list.GetBall().distance));
@@ -23,6 +24,7 @@ pb::InspectReply InspectShard(const Shard& shard, const pb::InspectRequest& requ
     const ItemState state = shard.items->GetItem(*row).GetState();
     reply.set_is_present(true);
     reply.mutable_vector()->assign(ViewBytes(shard.items->ReadVectors({&*row, 1})));
+    reply.mutable_labels()->assign(shard.items->GetLabels(*row).GetBytes());
     reply.set_is_hot(state.is_hot);
     if (state.expire_time_ms != kWindowNotStarted) reply.set_expire_time_ms(state.expire_time_ms);
   }
@@ -35,7 +37,10 @@ pb::SearchSubjectsReply::Subject ReadSearchSubject(const Shard& shard,
   pb::SearchSubjectsReply::Subject reply;
   if (!subject.is_item()) {
     shard.users->ReadUser(subject.id(), published_round, [&](const UserView& user) {
-      if (user.state != UserState::kAbsent) reply.set_vector(shard.users->ReadVector(user));
+      if (user.state == UserState::kAbsent) return;
+      reply.set_vector(shard.users->ReadVector(user));
+      if (subject.candidate_ids().empty())
+        reply.mutable_filter()->assign(shard.users->GetFilter(user).GetBytes());
     });
     const ExclusionShard::Version version = shard.exclusions->GetPublishedVersion(subject.id());
     const std::vector<uint64_t> candidate_ids = CopyArray<uint64_t>(subject.candidate_ids());

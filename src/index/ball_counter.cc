@@ -17,6 +17,12 @@ class BallCounter : public CandidateSink {
         queries_(queries),
         counts_(counts) {}
 
+  std::optional<TagTester> CreateTagTester() const override {
+    if (table_.GetTags().IsUnused()) return std::nullopt;
+    return TagTester(table_.GetTags(), RowKind::kUser,
+                     [this](uint32_t item) { return GetRowTag(items_.labels, item); });
+  }
+
   void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override {
     for (const CandidatePair& pair : pairs) {
       uint32_t& count = counts_[pair.query];

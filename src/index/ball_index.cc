@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "index/ball_matcher.h"
-
 #include "index/label_matcher.h"
 
 namespace snapknn::index {
@@ -101,7 +100,8 @@ std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGenerat
 
 }  // namespace
 
-void BallIndex::AppendBalls(std::span<const BallSpan> batches, ParallelRunner& runner, const std::function<bool(TagView)>& is_selective) {
+void BallIndex::AppendBalls(std::span<const BallSpan> batches, ParallelRunner& runner,
+                            const std::function<bool(TagView)>& is_selective) {
   const size_t row_bytes = table_.GetStore().GetRowBytes();
   const size_t vector_bytes = row_bytes - sizeof(Neighbor);
   std::vector<std::pair<const BallSpan*, size_t>> balls;
@@ -120,8 +120,9 @@ void BallIndex::AppendBalls(std::span<const BallSpan> batches, ParallelRunner& r
         std::memcpy(bytes, &std::as_bytes(batch->vectors)[row * vector_bytes], vector_bytes);
         std::memcpy(bytes + vector_bytes, &batch->bounds[row], sizeof(Neighbor));
         const TagView filter = GetRowTag(batch->filters, row);
-const bool is_wide = !filter.IsEmpty() && (batch->bounds[row] == kUnbounded || (is_selective && is_selective(filter)));
-entries[index] = {batch->ids[row], bytes, kAllViews, filter, !is_wide};
+        const bool is_wide =
+            !filter.IsEmpty() && (batch->bounds[row] == kUnbounded || (is_selective && is_selective(filter)));
+        entries[index] = {batch->ids[row], bytes, kAllViews, filter, !is_wide};
       }
     });
     table_.AddEntries(entries, runner);
@@ -152,7 +153,7 @@ JoinResult BallIndex::MatchItems(ItemSpan items, const JoinOptions& options, siz
                                       thread_bytes, handle_hits),
                       std::back_inserter(results));
   results.push_back(MatchByLabels(table_, codes_.GetSpace(), items, options, thread_bytes, handle_hits));
-JoinResult result = CombineResults(std::move(results));
+  JoinResult result = CombineResults(std::move(results));
   GetJoinHistory().RecordCost(result.scanned_pair_count, result.read_vector_count);
   return result;
 }

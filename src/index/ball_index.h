@@ -36,7 +36,8 @@ class BallIndex {
   // These are the two halves of InsertBalls. Indexing several batches at once is faster, but no match may
   // come in between.
   // A ball with a filter gets no codes if it is unbounded or its filter `is_selective` (label_matcher.h).
-void AppendBalls(std::span<const BallSpan> batches, ParallelRunner& runner, const std::function<bool(TagView filter)>& is_selective = {});
+  void AppendBalls(std::span<const BallSpan> batches, ParallelRunner& runner,
+                   const std::function<bool(TagView filter)>& is_selective = {});
   void IndexBalls(ParallelRunner& runner) { codes_.IndexNewRows(table_, runner); }
   // Replaces IndexBalls after a page that `upcoming_count` balls will follow. See CodeIndex::IndexPage.
   void IndexPage(size_t upcoming_count, ParallelRunner& runner) {

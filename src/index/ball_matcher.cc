@@ -17,8 +17,8 @@ DistinctItems::DistinctItems(ItemSpan items) : ids_(items.ids.size()) {
     CountIterationAndYield();
     const std::span<const float> vector = items.vectors.subspan(item * dimension, dimension);
     const TagView labels = GetRowTag(items.labels, item);
-const auto [entry, is_new] = queries_by_vector.try_emplace({ViewBytes(vector), labels}, vectors_.size());
-if (is_new && !items.labels.empty()) labels_.push_back(labels);
+    const auto [entry, is_new] = queries_by_vector.try_emplace({ViewBytes(vector), labels}, vectors_.size());
+    if (is_new && !items.labels.empty()) labels_.push_back(labels);
     if (is_new) vectors_.push_back(vector.data());
     queries.push_back(entry->second);
   }
@@ -32,12 +32,12 @@ if (is_new && !items.labels.empty()) labels_.push_back(labels);
 }
 
 std::optional<TagTester> BallMatcher::CreateTagTester() const {
-if (table_.GetTags().IsUnused()) return std::nullopt;
-return TagTester(table_.GetTags(), RowKind::kUser, [this](uint32_t query) -> std::optional<TagView> {
-if (cover_ == nullptr) return items_.GetLabels(query);
-if (query < cover_->sphere_count) return std::nullopt;
-return items_.GetLabels(cover_->uncovered_indices[query - cover_->sphere_count]);
-});
+  if (table_.GetTags().IsUnused()) return std::nullopt;
+  return TagTester(table_.GetTags(), RowKind::kUser, [this](uint32_t query) -> std::optional<TagView> {
+    if (cover_ == nullptr) return items_.GetLabels(query);
+    if (query < cover_->sphere_count) return std::nullopt;
+    return items_.GetLabels(cover_->uncovered_indices[query - cover_->sphere_count]);
+  });
 }
 
 const float* BallMatcher::GetRowTolerances(const CodeBlock& block) {

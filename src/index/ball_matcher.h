@@ -17,7 +17,7 @@ class DistinctItems {
 
   std::span<const float* const> GetVectors() const { return vectors_; }
   TagView GetLabels(size_t query) const { return labels_.empty() ? TagView() : labels_[query]; }
-// Returns the IDs of the query's items, in ascending order.
+  // Returns the IDs of the query's items, in ascending order.
   std::span<const uint64_t> GetIds(size_t query) const {
     return std::span(ids_).subspan(id_offsets_[query], id_offsets_[query + 1] - id_offsets_[query]);
   }
@@ -25,7 +25,7 @@ class DistinctItems {
  private:
   std::vector<const float*> vectors_;
   std::vector<TagView> labels_;
-std::vector<uint32_t> id_offsets_;
+  std::vector<uint32_t> id_offsets_;
   std::vector<uint64_t> ids_;
 };
 
@@ -46,8 +46,8 @@ class BallMatcher : public CandidateSink {
   void EnableBurstMarkers(const QueryCover& cover) { cover_ = &cover; }
 
   // Returns the test of the items' labels. The spheres of a cover stand for any labels.
-std::optional<TagTester> CreateTagTester() const override;
-const float* GetRowTolerances(const CodeBlock& block) override;
+  std::optional<TagTester> CreateTagTester() const override;
+  const float* GetRowTolerances(const CodeBlock& block) override;
   void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
   // Returns the hits of all candidates since the last call. Their balls must get no further candidates.
   // Whenever the hits exceed `max_hit_count`, they go to `handle_hits` instead.

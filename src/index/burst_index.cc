@@ -11,8 +11,9 @@ BurstIndex::BurstIndex(Space space, ItemSpan items, const kernel::FilterKernel& 
   for (std::vector<uint32_t>& indices : FindBurstTopics(space, items_.GetVectors()))
     topics_.emplace_back(space, kernel.row_limits, items_.GetVectors(), std::move(indices));
   if (space.metric != Metric::kInnerProduct) return;
-  sorted_ids_.assign(items.ids.begin(), items.ids.end());
-  std::ranges::sort(sorted_ids_);
+  for (size_t row = 0; row < items.ids.size(); ++row)
+    sorted_items_.emplace_back(items.ids[row], GetRowTag(items.labels, row));
+  std::ranges::sort(sorted_items_, {}, &std::pair<uint64_t, TagView>::first);
 }
 
 size_t BurstIndex::FindNearestTopic(const float* user) const {
@@ -29,9 +30,9 @@ size_t BurstIndex::FindNearestTopic(const float* user) const {
 std::vector<Neighbor> BurstIndex::ListLowestIds(const ItemQuery& query) const {
   const double distance = ComputeDistance(space_, query.vector, items_.GetVectors().front());
   std::vector<Neighbor> hits;
-  for (const uint64_t id : sorted_ids_) {
+  for (const auto& [id, labels] : sorted_items_) {
     if (hits.size() == query.limit || Neighbor{distance, id} > query.bound) break;
-    if (!query.ExcludesItem(id)) hits.push_back({distance, id});
+    if (!query.ExcludesItem(id) && query.filter.AcceptsLabels(labels)) hits.push_back({distance, id});
   }
   return hits;
 }

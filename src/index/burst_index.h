@@ -14,7 +14,7 @@ class BurstIndex {
   // items.
   static constexpr size_t kMaxUsefulSize = 262'144;
 
-  // `items` must not be empty, and its vectors must outlive the index.
+  // `items` must not be empty, and its vectors and labels must outlive the index.
   BurstIndex(Space space, ItemSpan items,
              const kernel::FilterKernel& kernel = kernel::GetDefaultFilterKernel());
 
@@ -32,7 +32,8 @@ class BurstIndex {
   const kernel::FilterKernel& kernel_;
   DistinctItems items_;
   std::vector<BurstTopic> topics_;
-  std::vector<uint64_t> sorted_ids_;  // Only Metric::kInnerProduct needs them, for zero users.
+  std::vector<std::pair<uint64_t, TagView>>
+      sorted_items_;  // Only Metric::kInnerProduct needs them, for zero users.
 };
 
 }  // namespace snapknn::index

@@ -10,8 +10,11 @@ class BurstRanker {
  public:
   BurstRanker(Space space, const DistinctItems& items) : space_(space), items_(items) {}
 
-  // Scores the distinct vectors at `vector_indices`, and merges their items into the ascending `hits`, up to
-  // the query's limit. Items that `hits` already has are not repeated.
+  bool PassesFilter(const ItemQuery& query, uint32_t vector_index) const {
+    return query.filter.IsEmpty() || query.filter.AcceptsLabels(items_.GetLabels(vector_index));
+  }
+  // Scores the distinct vectors at `vector_indices`, which must pass the filter, and merges their items into
+  // the ascending `hits`, up to the query's limit. Items that `hits` already has are not repeated.
   void AddHits(const ItemQuery& query, std::span<const uint32_t> vector_indices, std::vector<Neighbor>& hits);
 
  private:

@@ -227,6 +227,7 @@ class TopicScan {
   }
 
   void AddCandidate(size_t query, Candidate candidate) {
+    if (!search_.ranker.PassesFilter(GetQuery(query), candidate.vector_index)) return;
     candidates_[query * candidate_capacity_ + candidate_counts_[query]] = candidate;
     if (++candidate_counts_[query] < candidate_capacity_) [[likely]]
       return;

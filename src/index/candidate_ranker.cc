@@ -37,8 +37,10 @@ CandidateRanker::CandidateRanker(const RowTable& table, const CodeGeneration& co
 }
 
 std::optional<TagTester> CandidateRanker::CreateTagTester() const {
-if (std::ranges::all_of(queries_, [](const MappedQuery& mapped) { return mapped.query.filter.IsEmpty(); })) return std::nullopt;
-return TagTester(table_.GetTags(), RowKind::kItem, [this](uint32_t query) { return queries_[query].query.filter; });
+  if (std::ranges::all_of(queries_, [](const MappedQuery& mapped) { return mapped.query.filter.IsEmpty(); }))
+    return std::nullopt;
+  return TagTester(table_.GetTags(), RowKind::kItem,
+                   [this](uint32_t query) { return queries_[query].query.filter; });
 }
 
 void CandidateRanker::SetRank(uint32_t query, uint32_t rank) {

@@ -54,7 +54,7 @@ class CandidateRanker : public CandidateSink {
   // Sets the number of threads that may call AddCandidates at once. A single thread takes no lock.
   void SetScannerCount(size_t count) { is_shared_ = count > 1; }
   std::optional<TagTester> CreateTagTester() const override;
-void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
+  void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override;
   // Until the next LowerTolerance, only sample trees may give the query candidates, and its tolerance falls
   // to a value within which all trees very likely hold enough items. The query must have no candidates yet.
   void StartGuess(uint32_t query);

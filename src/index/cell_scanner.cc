@@ -42,7 +42,7 @@ CellScanner::CellScanner(const CodeGeneration& codes, const QueryPoints& batch, 
       main_planner_(shape_),
       sample_planner_(shape_),
       chunk_(codes.GetTransform(), kernel_, batch),
-tag_tester_(sink.CreateTagTester()),
+      tag_tester_(sink.CreateTagTester()),
       block_list_(chunk_.GetCapacity()),
       strip_lists_(kStripCount * chunk_.GetCapacity()),
       candidates_(kMaxPairCount) {}
@@ -63,7 +63,7 @@ void CellScanner::ScanSubtrees(const Cell& cell, std::span<const uint32_t> queri
         scale = std::max(scale, sorted_scales_[end]);
       chunk_.EncodeQueries(cell, std::span(sorted_queries_).subspan(first, end - first), scale);
       if (tag_tester_) tag_tester_->SelectQueries(chunk_.GetBatchIndices());
-ScanChunk(subtrees);
+      ScanChunk(subtrees);
     }
   }
 }
@@ -241,7 +241,7 @@ void CellScanner::SendCandidates(const CodeBlock& block, size_t strip, QueryList
       chunk_.CreateStripTest(block, tolerances, chunk_.ComputeExtraReach(block.box), shape_.level_count - 1),
       chunk_.GetFineCodes(), strip, list, {pairs, values});
   if (tag_tester_) pair_count = tag_tester_->FilterPairs(block, {pairs, values}, pair_count);
-const ToleranceEstimator estimator = chunk_.GetEstimator();
+  const ToleranceEstimator estimator = chunk_.GetEstimator();
   size_t count = 0;
   for (size_t index = 0; index < pair_count; ++index) {
     const uint32_t query = pairs[index] / kBlockRowCount;

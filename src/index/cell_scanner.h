@@ -2,16 +2,14 @@
 #pragma once
 
 #include <deque>
-#include <stop_token>
-
 #include <optional>
+#include <stop_token>
 
 #include "index/block_prefetcher.h"
 #include "index/cascade_planner.h"
 #include "index/code_generation.h"
 #include "index/query_chunk.h"
 #include "index/subtree_scan.h"
-
 #include "index/tag_tester.h"
 
 namespace snapknn::index {
@@ -28,8 +26,8 @@ class CandidateSink {
   virtual ~CandidateSink() = default;
 
   // Returns the test that a pair must pass to become a candidate, unless all pairs pass.
-virtual std::optional<TagTester> CreateTagTester() const { return std::nullopt; }
-// Returns the tolerances of the block's rows, which the sink may have lowered. AddCandidates invalidates
+  virtual std::optional<TagTester> CreateTagTester() const { return std::nullopt; }
+  // Returns the tolerances of the block's rows, which the sink may have lowered. AddCandidates invalidates
   // them.
   virtual const float* GetRowTolerances(const CodeBlock& block) { return block.tolerances.data(); }
   // The sink may lower the tolerances of the pairs' queries in the batch.
@@ -80,7 +78,7 @@ class CellScanner {
   CascadePlanner sample_planner_;
   CascadePlanner* planner_ = &main_planner_;
   QueryChunk chunk_;
-std::optional<TagTester> tag_tester_;
+  std::optional<TagTester> tag_tester_;
   uint64_t scanned_pair_count_ = 0;
   BlockPrefetcher prefetcher_;
   // This many more blocks of the leaf get all of its queries, which block_list_ still holds.

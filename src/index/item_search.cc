@@ -2,11 +2,9 @@
 
 #include <numeric>
 
+#include "base/probe.h"
 #include "base/scheduling.h"
 #include "index/sequential_scoring.h"
-
-#include "base/probe.h"
-
 #include "index/stored_rows.h"
 
 namespace snapknn::index {
@@ -208,21 +206,25 @@ void SearchGeneration(const SearchContext& context, std::span<const ItemQuery> q
 
 // Scores all rows that have a label of the filter's rarest clause, unless a scan costs less. A scan for a
 // filter that few rows pass prunes nothing. Returns whether it has answered the query.
-bool SearchByLabels(const RowTable& table, Space space, View view, const ItemQuery& query, std::vector<Neighbor>& hits, std::atomic<uint64_t>& read_vector_count) {
-constexpr size_t kScannedRowsPerScore = 1024;
-const size_t max_count = query.limit + table.GetStore().GetRowCount() / kScannedRowsPerScore;
-std::optional<std::vector<RowId>> rows = table.GetLabelPostings().FindRows(query.filter, max_count);
-if (!rows) return false;
-CountProbe("search_by_labels");
-std::erase_if(*rows, [&](RowId row) { return (table.GetViews(row) & GetViewBit(view)) == 0 || !query.filter.AcceptsLabels(table.GetTag(row)); });
-HitCollector collector(query.bound, query.limit);
-table.GetStore().VisitRows(*rows, [&](size_t index, const std::byte* row) {
-CountIterationAndYield();
-CollectRow(table, view, (*rows)[index], ComputeDistance(space, query.vector, GetStoredVector(row)), query, collector);
-});
-std::ranges::copy(collector.SortHits(), std::back_inserter(hits));
-read_vector_count += rows->size();
-return true;
+bool SearchByLabels(const RowTable& table, Space space, View view, const ItemQuery& query,
+                    std::vector<Neighbor>& hits, std::atomic<uint64_t>& read_vector_count) {
+  constexpr size_t kScannedRowsPerScore = 1024;
+  const size_t max_count = query.limit + table.GetStore().GetRowCount() / kScannedRowsPerScore;
+  std::optional<std::vector<RowId>> rows = table.GetLabelPostings().FindRows(query.filter, max_count);
+  if (!rows) return false;
+  CountProbe("search_by_labels");
+  std::erase_if(*rows, [&](RowId row) {
+    return (table.GetViews(row) & GetViewBit(view)) == 0 || !query.filter.AcceptsLabels(table.GetTag(row));
+  });
+  HitCollector collector(query.bound, query.limit);
+  table.GetStore().VisitRows(*rows, [&](size_t index, const std::byte* row) {
+    CountIterationAndYield();
+    CollectRow(table, view, (*rows)[index], ComputeDistance(space, query.vector, GetStoredVector(row)), query,
+               collector);
+  });
+  std::ranges::copy(collector.SortHits(), std::back_inserter(hits));
+  read_vector_count += rows->size();
+  return true;
 }
 
 // Under kInnerProduct, a zero vector has the same score with every item, so only the IDs decide the order.
@@ -237,9 +239,10 @@ bool TiesWithAllItems(Space space, const ItemQuery& query) {
 void SearchByIds(const RowTable& table, Space space, View view, std::span<const ItemQuery> queries,
                  std::span<const uint32_t> indices, SearchResult& result) {
   std::map<std::pair<std::optional<Neighbor>, std::string_view>, std::vector<uint32_t>> indices_by_key;
-for (const uint32_t index : indices) indices_by_key[{queries[index].after, queries[index].filter.GetBytes()}].push_back(index);
-for (const auto& [key, key_indices] : indices_by_key) {
-const ItemQuery shared_query{.after = key.first, .filter = queries[key_indices.front()].filter};
+  for (const uint32_t index : indices)
+    indices_by_key[{queries[index].after, queries[index].filter.GetBytes()}].push_back(index);
+  for (const auto& [key, key_indices] : indices_by_key) {
+    const ItemQuery shared_query{.after = key.first, .filter = queries[key_indices.front()].filter};
     const float* zero_vector = queries[key_indices.front()].vector;
     const double distance = ComputeDistance(space, zero_vector, zero_vector);
     size_t limit = 0;
@@ -250,7 +253,9 @@ const ItemQuery shared_query{.after = key.first, .filter = queries[key_indices.f
       if (Neighbor{distance, min_id} > collector.GetBound()) return false;
       YieldIfDue();
       for (RowId row = first_row; row < end_row; ++row) {
-        if ((table.GetViews(row) & GetViewBit(view)) != 0 && shared_query.filter.AcceptsLabels(table.GetTag(row))) CollectRow(table, view, row, distance, shared_query, collector);
+        if ((table.GetViews(row) & GetViewBit(view)) != 0 &&
+            shared_query.filter.AcceptsLabels(table.GetTag(row)))
+          CollectRow(table, view, row, distance, shared_query, collector);
       }
       return true;
     });
@@ -275,21 +280,23 @@ SearchResult SearchItems(const RowTable& table, const CodeIndex& codes, View vie
   std::vector<uint32_t> tied_indices;
   std::vector<uint32_t> open_indices;
   std::vector<uint8_t> are_answered(queries.size());
-if (std::ranges::any_of(queries, [](const ItemQuery& query) { return query.filter.GetClauseCount() > 0; })) {
-std::atomic<uint64_t> read_vector_count = 0;
-runner.VisitRanges(queries.size(), 64, [&](size_t first, size_t end) {
-for (size_t index = first; index < end && !stop.stop_requested(); ++index)
-are_answered[index] = SearchByLabels(table, codes.GetSpace(), view, queries[index], result.hits[index], read_vector_count);
-});
-result.read_vector_count = read_vector_count;
-}
-for (uint32_t index = 0; index < queries.size(); ++index) {
-if (are_answered[index]) continue;
-(TiesWithAllItems(codes.GetSpace(), queries[index]) ? tied_indices : open_indices).push_back(index);
-}
+  if (std::ranges::any_of(queries,
+                          [](const ItemQuery& query) { return query.filter.GetClauseCount() > 0; })) {
+    std::atomic<uint64_t> read_vector_count = 0;
+    runner.VisitRanges(queries.size(), 64, [&](size_t first, size_t end) {
+      for (size_t index = first; index < end && !stop.stop_requested(); ++index)
+        are_answered[index] = SearchByLabels(table, codes.GetSpace(), view, queries[index],
+                                             result.hits[index], read_vector_count);
+    });
+    result.read_vector_count = read_vector_count;
+  }
+  for (uint32_t index = 0; index < queries.size(); ++index) {
+    if (are_answered[index]) continue;
+    (TiesWithAllItems(codes.GetSpace(), queries[index]) ? tied_indices : open_indices).push_back(index);
+  }
   SearchByIds(table, codes.GetSpace(), view, queries, tied_indices, result);
   if (open_indices.empty()) return result;
-for (const CodeGeneration* generation : codes.ListGenerations())
+  for (const CodeGeneration* generation : codes.ListGenerations())
     SearchGeneration({table, *generation, view, runner, stop}, queries, open_indices, result);
   return result;
 }

@@ -10,7 +10,6 @@
 
 #include "base/parallel.h"
 #include "base/space.h"
-
 #include "index/tag.h"
 
 namespace snapknn::index {
@@ -19,8 +18,7 @@ namespace snapknn::index {
 struct ItemSpan {
   std::span<const uint64_t> ids;
   std::span<const float> vectors;
- std::span<const Tag> labels = {};  // This column is empty if no item has labels.
-
+  std::span<const Tag> labels = {};  // See GetRowTag.
 };
 
 // Users with distinct IDs. An item is inside user i's ball if it passes filters[i] and its key is at most
@@ -29,8 +27,7 @@ struct BallSpan {
   std::span<const uint64_t> ids;
   std::span<const float> vectors;
   std::span<const Neighbor> bounds;
- std::span<const Tag> filters = {};  // This column is empty if no user has a filter.
-
+  std::span<const Tag> filters = {};  // See GetRowTag.
 };
 
 // Requests the best `limit` items that pass `filter` and whose keys are above `after` and at most `bound`.
@@ -42,7 +39,7 @@ struct ItemQuery {
   Neighbor bound = kUnbounded;
   std::optional<Neighbor> after;
   std::span<const uint64_t> excluded_ids;  // These are in ascending order.
- TagView filter = {};
+  TagView filter = {};
 };
 
 struct Hit {

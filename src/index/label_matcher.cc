@@ -1,11 +1,10 @@
 #include "index/label_matcher.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <optional>
-
-#include <absl/container/inlined_vector.h>
 
 #include "base/probe.h"
 #include "base/scheduling.h"
@@ -66,7 +65,8 @@ class LabelMatch {
         const size_t part = (task + index) % task_count;
         if (part >= part_count) continue;
         const size_t first = part * members.size() / part_count;
-        MatchFilter(filter, std::span(members).subspan(first, (part + 1) * members.size() / part_count - first),
+        MatchFilter(filter,
+                    std::span(members).subspan(first, (part + 1) * members.size() / part_count - first),
                     results[task], searched_rows[task]);
       }
     });
@@ -101,12 +101,13 @@ class LabelMatch {
     const std::vector<uint32_t> items = FindPassingItems(filter, max_count);
     if (items.empty()) return;
     if (items.size() > max_count) {
-      if (!options_.marks_bursts) return void(searched_rows.insert(searched_rows.end(), rows.begin(), rows.end()));
+      if (!options_.marks_bursts)
+        return void(searched_rows.insert(searched_rows.end(), rows.begin(), rows.end()));
       for (const RowId row : rows) AddHits(row, {&kBurstMarker, 1}, result);
       return;
     }
     CountProbe("ball_matched_by_labels");
-    
+
     constexpr size_t kBatchSize = 64;
     for (size_t first = 0; first < rows.size(); first += kBatchSize) {
       const std::span batch = rows.subspan(first, std::min(kBatchSize, rows.size() - first));
@@ -140,7 +141,8 @@ class LabelMatch {
       if (!item_index_) {
         CountProbe("new_items_searched_for_filters");
         item_index_.emplace(space_, table_.GetStore().GetCache());
-        item_index_->GetJoinHistory().RecordQueries(batch.size(), [&](size_t ball) { return balls.vectors[ball]; });
+        item_index_->GetJoinHistory().RecordQueries(batch.size(),
+                                                    [&](size_t ball) { return balls.vectors[ball]; });
         item_index_->InsertItems(items_, options_.runner);
       }
       const SearchResult search = item_index_->SearchCurrent(queries, options_.runner, options_.stop);

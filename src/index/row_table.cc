@@ -2,10 +2,9 @@
 
 #include <xxhash.h>
 
+#include <bit>
 #include <cstring>
 #include <queue>
-
-#include <bit>
 
 #include "base/error.h"
 #include "base/scheduling.h"
@@ -76,29 +75,31 @@ void RowTable::AddEntries(std::span<const NewEntry> entries, ParallelRunner& run
 }
 
 void RowTable::VisitUnindexedRows(absl::FunctionRef<void(RowId)> visit) const {
-for (RowId word = 0; word < unindexed_rows_.size(); ++word) {
-for (uint64_t bits = unindexed_rows_[word]; bits != 0; bits &= bits - 1) visit(64 * word + std::countr_zero(bits));
-}
+  for (RowId word = 0; word < unindexed_rows_.size(); ++word) {
+    for (uint64_t bits = unindexed_rows_[word]; bits != 0; bits &= bits - 1)
+      visit(64 * word + std::countr_zero(bits));
+  }
 }
 
 void RowTable::SetRowTag(RowId row, TagView tag, bool is_indexed) {
-if (!has_bounds_ && tag != GetTag(row)) {
-label_postings_.RemoveRow(row, GetTag(row));
-label_postings_.AddRow(row, tag);
-}
-tags_.SetTag(row, tag);
-if (is_indexed != IsUnindexed(row)) return;
-unindexed_rows_.resize(std::max<size_t>(unindexed_rows_.size(), row / 64 + 1));
-unindexed_rows_[row / 64] ^= uint64_t{1} << row % 64;
+  if (!has_bounds_ && tag != GetTag(row)) {
+    label_postings_.RemoveRow(row, GetTag(row));
+    label_postings_.AddRow(row, tag);
+  }
+  tags_.SetTag(row, tag);
+  if (is_indexed != IsUnindexed(row)) return;
+  unindexed_rows_.resize(std::max<size_t>(unindexed_rows_.size(), row / 64 + 1));
+  unindexed_rows_[row / 64] ^= uint64_t{1} << row % 64;
 }
 
 RowChecksum RowTable::ComputeChecksum(const NewEntry& entry) const {
-const std::byte* row_bytes = entry.row_bytes;
-if (!has_bounds_) return ComputeVectorChecksum({row_bytes, store_.GetRowBytes()}) ^ entry.tag.GetChecksum();
+  const std::byte* row_bytes = entry.row_bytes;
+  if (!has_bounds_) return ComputeVectorChecksum({row_bytes, store_.GetRowBytes()}) ^ entry.tag.GetChecksum();
   const size_t vector_bytes = store_.GetRowBytes() - sizeof(Neighbor);
   Neighbor bound;
   std::memcpy(&bound, row_bytes + vector_bytes, sizeof(bound));
-  return ComputeVectorChecksum({row_bytes, vector_bytes}) ^ ComputeBoundChecksum(bound) ^ entry.tag.GetChecksum();
+  return ComputeVectorChecksum({row_bytes, vector_bytes}) ^ ComputeBoundChecksum(bound) ^
+         entry.tag.GetChecksum();
 }
 
 void RowTable::AddEntryBatch(std::span<const NewEntry> entries, ParallelRunner& runner) {
@@ -106,7 +107,8 @@ void RowTable::AddEntryBatch(std::span<const NewEntry> entries, ParallelRunner& 
   std::vector<uint8_t> have_shared_row(entries.size());
   runner.VisitRanges(entries.size(), kTaskEntryCount, [&](size_t first, size_t end) {
     for (size_t index = first; index < end; ++index) {
-      hashes[index] = XXH3_64bits(entries[index].row_bytes, store_.GetRowBytes()) ^ entries[index].tag.GetHash();
+      hashes[index] =
+          XXH3_64bits(entries[index].row_bytes, store_.GetRowBytes()) ^ entries[index].tag.GetHash();
       have_shared_row[index] = GetSharedRows(hashes[index]).contains(hashes[index]);
     }
   });
@@ -161,7 +163,7 @@ std::vector<RowId> RowTable::AddUnsharedEntries(std::span<const NewEntry> entrie
     const NewEntry& entry = entries[indices[position]];
     row_entries_[rows[position]] = {entry.id, 0};
     SetRowTag(rows[position], entry.tag, entry.is_indexed);
-SetViews(rows[position], entry.views);
+    SetViews(rows[position], entry.views);
     tasks[id_table_.GetStripeIndex(entry.id) * tasks.size() / kStripeCount].push_back(rows[position]);
   }
   runner.VisitRanges(rows.size(), kTaskEntryCount, [&](size_t first, size_t end) {
@@ -183,7 +185,8 @@ bool RowTable::AddSharedEntry(const NewEntry& entry, uint64_t hash, RowId candid
   SharedRows& shared_rows = GetSharedRows(hash);
   auto shared_row = shared_rows.find(hash);
   const RowId row = shared_row == shared_rows.end() ? candidate : shared_row->second.row;
-  if (row == kNoRow || !IsLive(row) || GetTag(row) != entry.tag || std::memcmp(store_.ReadRow(row).GetData(), entry.row_bytes, store_.GetRowBytes()) != 0)
+  if (row == kNoRow || !IsLive(row) || GetTag(row) != entry.tag ||
+      std::memcmp(store_.ReadRow(row).GetData(), entry.row_bytes, store_.GetRowBytes()) != 0)
     return false;
   if (shared_row == shared_rows.end()) {
     const Entry first_entry = std::exchange(row_entries_[row], {hash, kSharedRow});
@@ -232,7 +235,7 @@ void RowTable::EraseEntry(EntryIndex index) {
   }
   row_entries_[row].views = 0;
   SetRowTag(row, {}, /*is_indexed=*/true);
-store_.FreeRow(row);
+  store_.FreeRow(row);
 }
 
 void RowTable::StoreViews(EntryIndex index, ViewSet views) {

@@ -4,14 +4,12 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "index/label_postings.h"
 #include "index/row_checksum.h"
+#include "index/tag.h"
 #include "row_store/id_table.h"
 #include "row_store/paged_vector.h"
 #include "row_store/row_store.h"
-
-#include "index/label_postings.h"
-
-#include "index/tag.h"
 
 namespace snapknn::index {
 
@@ -34,8 +32,8 @@ struct NewEntry {
   uint64_t id;
   const std::byte* row_bytes;
   ViewSet views;  // None of these views may have the ID already.
- TagView tag = {};
- bool is_indexed = true;  // If not, a new row gets no codes. An entry that shares a row adopts its choice.
+  TagView tag = {};
+  bool is_indexed = true;  // If not, a new row gets no codes. An entry that shares a row adopts its choice.
 };
 
 // The position of a pass over a table, which takes several calls of EraseIdsIf.
@@ -44,12 +42,12 @@ struct ErasePass {
   bool is_finished = false;
 };
 
-// An entry is one version of an ID. Entries with identical bytes and tags usually share one row, so that a join
-// scores it once. Const methods may run concurrently.
+// An entry is one version of an ID. Entries with identical bytes and tags usually share one row, so that a
+// join scores it once. Const methods may run concurrently.
 class RowTable {
  public:
   // A row is an item's vector, and its tag has the labels. With `has_bounds`, the bound of a ball follows the
-// vector, and the tag is a filter.
+  // vector, and the tag is a filter.
   RowTable(row_store::RowCache& cache, size_t row_bytes, row_store::RowStoreOptions options,
            bool has_bounds = false)
       : store_(cache, row_bytes, options), has_bounds_(has_bounds) {}
@@ -64,13 +62,13 @@ class RowTable {
   void PrefetchId(uint64_t id) const { id_table_.PrefetchId(id); }
   bool IsLive(RowId row) const { return row_entries_[row].views != 0; }
   bool NeedsCodes(RowId row) const { return IsLive(row) && !IsUnindexed(row); }
-// Visits the live rows that need no codes, in ascending order.
-void VisitUnindexedRows(absl::FunctionRef<void(RowId)> visit) const;
-const TagArray& GetTags() const { return tags_; }
-TagView GetTag(RowId row) const { return tags_.GetTag(row); }
-// Covers the live rows of all views, unless they are balls.
-const LabelPostings& GetLabelPostings() const { return label_postings_; }
-// Returns the searchable views in which the row has an ID.
+  // Visits the live rows that need no codes, in ascending order.
+  void VisitUnindexedRows(absl::FunctionRef<void(RowId)> visit) const;
+  const TagArray& GetTags() const { return tags_; }
+  TagView GetTag(RowId row) const { return tags_.GetTag(row); }
+  // Covers the live rows of all views, unless they are balls.
+  const LabelPostings& GetLabelPostings() const { return label_postings_; }
+  // Returns the searchable views in which the row has an ID.
   ViewSet GetViews(RowId row) const;
   void PrefetchIds(RowId row) const { __builtin_prefetch(&row_entries_[row]); }
   // Calls visit(id) for the row's IDs in ascending order, until it returns false. GetViews must include
@@ -129,8 +127,8 @@ const LabelPostings& GetLabelPostings() const { return label_postings_; }
   static constexpr ViewSet kSharedRow = 0x80;
   static constexpr size_t kStripeCount = 256;
   static constexpr size_t kRangeRowCount = 1024;
-// A removal searches the list of each label of its row.
-static constexpr size_t kMaxLabelListSize = 4096;
+  // A removal searches the list of each label of its row.
+  static constexpr size_t kMaxLabelListSize = 4096;
 
   struct [[gnu::packed]] Entry {
     uint64_t id;
@@ -177,9 +175,11 @@ static constexpr size_t kMaxLabelListSize = 4096;
   std::optional<EntryIndex> FindEntry(uint64_t id, ViewSet views) const;
 
   RowChecksum ComputeChecksum(const NewEntry& entry) const;
-bool IsUnindexed(RowId row) const { return row / 64 < unindexed_rows_.size() && (unindexed_rows_[row / 64] >> row % 64 & 1) != 0; }
-// Sets the state of a new row apart from its entry, or clears that of a freed one.
-void SetRowTag(RowId row, TagView tag, bool is_indexed);
+  bool IsUnindexed(RowId row) const {
+    return row / 64 < unindexed_rows_.size() && (unindexed_rows_[row / 64] >> row % 64 & 1) != 0;
+  }
+  // Sets the state of a new row apart from its entry, or clears that of a freed one.
+  void SetRowTag(RowId row, TagView tag, bool is_indexed);
   void AddEntryBatch(std::span<const NewEntry> entries, ParallelRunner& runner);
   // Gives each entry at `indices` its own row, and returns these rows.
   std::vector<RowId> AddUnsharedEntries(std::span<const NewEntry> entries, std::span<const uint32_t> indices,
@@ -204,9 +204,9 @@ void SetRowTag(RowId row, TagView tag, bool is_indexed);
   size_t id_count_ = 0;
   row_store::PagedVector<Entry> row_entries_;  // The index is the RowId.
   TagArray tags_;
-LabelPostings label_postings_{kMaxLabelListSize};
-std::vector<uint64_t> unindexed_rows_;  // This is a bitmap.
-row_store::PagedVector<SharedEntry> shared_entries_;
+  LabelPostings label_postings_{kMaxLabelListSize};
+  std::vector<uint64_t> unindexed_rows_;  // This is a bitmap.
+  row_store::PagedVector<SharedEntry> shared_entries_;
   std::vector<EntryIndex> free_shared_entries_;
   std::array<SharedRows, 64> shared_rows_;  // The index is the top 6 bits of the hash, which bounds a rehash.
   // This direct-mapped cache finds the second copy of a row. A table of all hashes would cost 12 bytes per

@@ -30,9 +30,11 @@ struct StoredRows {
     }
   }
 
-  Neighbor GetBound(Space space, size_t index) const { return GetStoredBound(space, reinterpret_cast<const std::byte*>(vectors[index])); }
+  Neighbor GetBound(Space space, size_t index) const {
+    return GetStoredBound(space, reinterpret_cast<const std::byte*>(vectors[index]));
+  }
 
-RowPoints MapRows(const CoordinateTransform& transform) const {
+  RowPoints MapRows(const CoordinateTransform& transform) const {
     RowPoints rows{std::vector<float>(vectors.size() * transform.GetPointWidth()),
                    std::vector<float>(vectors.size())};
     transform.MapIndexRows(vectors, bound_distances, rows.points.data(), rows.tolerances.data());

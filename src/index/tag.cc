@@ -149,12 +149,4 @@ void Tag::ReleaseData() {
 
 uint64_t Tag::GetTotalBytes() { return Pool::GetInstance().GetTotalBytes(); }
 
-std::string IntersectFilters(std::string_view first, std::string_view second) {
-  size_t none_of_bytes = 0;
-  VisitEncodedLabels(first, [&](uint32_t group, size_t offset) {
-    if (group == 0) none_of_bytes += 1 + ReadLabel(first, offset).size();
-  });
-  return std::string(first).insert(none_of_bytes, second);
-}
-
 }  // namespace snapknn::index

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <string>
 #include <string_view>
 #include <utility>
 
@@ -16,9 +15,9 @@ namespace snapknn::index {
 
 // Refers to a tag that a Tag keeps alive. The empty tag has no labels, and as a filter it accepts every item.
 //
-// A tag's encoding is a sequence of groups, separated by zero bytes. A group is a sequence of labels, each
-// with a length byte. An item has one group. The first group of a filter is its `none_of`, and each further
-// one is a clause of its `any_of`.
+// A tag's encoding (protocol/labels.h) is a sequence of groups, separated by zero bytes. A group is a
+// sequence of labels, each with a length byte. An item has one group. The first group of a filter is its
+// `none_of`, and each further one is a clause of its `any_of`.
 class TagView {
  public:
   // Two filters of the API together have this many clauses.
@@ -116,19 +115,16 @@ class Tag : public TagView {
   void ReleaseData();
 };
 
-// Returns the encoding of the filter that accepts the items that both filters accept.
-std::string IntersectFilters(std::string_view first, std::string_view second);
-
-// Returns tags[row]. A column without elements stands for empty tags.
+// Returns tags[row]. A column may end early, and the remaining rows then have empty tags.
 inline TagView GetRowTag(std::span<const Tag> tags, size_t row) {
-  return tags.empty() ? TagView() : tags[row];
+  return row < tags.size() ? TagView(tags[row]) : TagView();
 }
 
 // The tags of the rows of a store. It takes no memory while all of them are empty.
 class TagArray {
  public:
   bool IsUnused() const { return tags_.GetSize() == 0; }
-  TagView GetTag(size_t row) const { return row < tags_.GetSize() ? tags_[row] : TagView(); }
+  TagView GetTag(size_t row) const { return row < tags_.GetSize() ? TagView(tags_[row]) : TagView(); }
   void PrefetchRow(size_t row) const {
     if (row < tags_.GetSize()) __builtin_prefetch(&tags_[row]);
   }

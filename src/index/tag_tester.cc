@@ -16,7 +16,7 @@ size_t TagTester::FilterPairs(const CodeBlock& block, kernel::PairEstimates esti
     const std::optional<TagView> query_tag = query_tags_[pair / kernel::kBlockRowCount];
     const TagView row_tag = row_tags_->GetTag(block.rows[pair % kernel::kBlockRowCount]);
     if (query_tag && !(row_kind_ == RowKind::kUser ? row_tag.AcceptsLabels(*query_tag)
-                                                    : query_tag->AcceptsLabels(row_tag)))
+                                                   : query_tag->AcceptsLabels(row_tag)))
       continue;
     estimates.pairs[kept_count] = pair;
     estimates.values[kept_count++] = estimates.values[index];

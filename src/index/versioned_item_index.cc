@@ -40,7 +40,8 @@ void VersionedItemIndex::InsertItems(ItemSpan items, ParallelRunner& runner) {
   const size_t dimension = codes_.GetSpace().dimension;
   std::vector<NewEntry> entries(items.ids.size());
   for (size_t row = 0; row < entries.size(); ++row)
-    entries[row] = CreateItemEntry(items.ids[row], &items.vectors[row * dimension], ItemVersion::kStaged, GetRowTag(items.labels, row));
+    entries[row] = CreateItemEntry(items.ids[row], &items.vectors[row * dimension], ItemVersion::kStaged,
+                                   GetRowTag(items.labels, row));
   AppendItems(entries, runner);
   IndexItems(runner);
 }
@@ -73,7 +74,7 @@ JoinResult VersionedItemIndex::SearchBalls(BallSpan balls, const JoinOptions& op
   for (size_t ball = 0; ball < ball_count; ++ball) {
     queries[ball] = {&balls.vectors[ball * codes_.GetSpace().dimension], options.limit, balls.bounds[ball]};
     queries[ball].filter = GetRowTag(balls.filters, ball);
-if (!excluded_ids.empty()) queries[ball].excluded_ids = excluded_ids[ball];
+    if (!excluded_ids.empty()) queries[ball].excluded_ids = excluded_ids[ball];
   }
   SearchResult search = SearchCurrent(queries, options.runner, options.stop);
   JoinResult result{.scanned_pair_count = search.scanned_pair_count,

@@ -16,7 +16,8 @@ enum class ItemVersion : ViewSet {
   kRemovedButPublished = GetViewBit(kPublishedView),
 };
 
-inline NewEntry CreateItemEntry(uint64_t id, const float* vector, ItemVersion version, TagView labels = {}) { return {id, reinterpret_cast<const std::byte*>(vector), static_cast<ViewSet>(version), labels};
+inline NewEntry CreateItemEntry(uint64_t id, const float* vector, ItemVersion version, TagView labels = {}) {
+  return {id, reinterpret_cast<const std::byte*>(vector), static_cast<ViewSet>(version), labels};
 }
 
 // The codes are resident, and the vectors are rows of the cache. Insertions, searches, ReadVectors and
@@ -38,11 +39,12 @@ class VersionedItemIndex {
   // Starts to load what ContainsItem needs into the CPU's cache.
   void PrefetchItem(uint64_t id) const { table_.PrefetchId(id); }
   // Returns whether so few items can pass `filter` that its ball excludes little of the space.
-bool IsSelective(TagView filter) const {
-constexpr size_t kItemsPerPassingItem = 4096;
-return GetSize() >= kItemsPerPassingItem && table_.GetLabelPostings().IsSelective(filter, GetSize() / kItemsPerPassingItem);
-}
-// See CodeIndex::SampleVectors.
+  bool IsSelective(TagView filter) const {
+    constexpr size_t kItemsPerPassingItem = 4096;
+    return GetSize() >= kItemsPerPassingItem &&
+           table_.GetLabelPostings().IsSelective(filter, GetSize() / kItemsPerPassingItem);
+  }
+  // See CodeIndex::SampleVectors.
   std::vector<float> SampleVectors() const { return codes_.SampleVectors(table_); }
   // SearchPublished is not recorded, so that clients' queries cannot make a fit that slows the rounds.
   JoinHistory& GetJoinHistory() const { return codes_.GetJoinHistory(); }

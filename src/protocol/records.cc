@@ -30,6 +30,9 @@ void CopyGauges(pb::SnapshotRecord& target, const pb::SnapshotRecord& source) {
   target.set_ball_copy_count(source.ball_copy_count());
   target.set_hot_item_count(source.hot_item_count());
   target.set_exclusion_count(source.exclusion_count());
+  target.set_label_bytes(source.label_bytes());
+  target.set_filter_bytes(source.filter_bytes());
+  target.set_label_memory_bytes(source.label_memory_bytes());
   target.set_region_count(source.region_count());
 }
 

@@ -4,11 +4,28 @@
 
 #include "base/hash.h"
 #include "base/probe.h"
+#include "protocol/label_column.h"
 
 namespace snapknn::simulation {
 namespace {
 
-void AppendPage(pb::ExportReply& shard, const pb::ExportReply& page) {
+void AppendPage(pb::ExportReply& shard, pb::ExportReply page) {
+  const auto append_column = [](std::string& ends, std::string& data, std::string_view ids,
+                                LabelColumn column, std::string_view page_ids) {
+    const size_t row_count = page_ids.size() / sizeof(uint64_t);
+    RequireThat(column.ends.empty() || column.GetRowCount() == row_count,
+                "an exported column has {} rows, expected {}", column.GetRowCount(), row_count);
+    for (size_t row = 0; row < row_count; ++row)
+      SetColumnRow(ends, data, ids.size() / sizeof(uint64_t) + row, column.GetRow(row));
+  };
+  append_column(*shard.mutable_item_label_ends(), *shard.mutable_item_labels(), shard.item_ids(),
+                GetItemLabels(page), page.item_ids());
+  append_column(*shard.mutable_user_filter_ends(), *shard.mutable_user_filters(), shard.user_ids(),
+                GetUserFilters(page), page.user_ids());
+  page.clear_item_label_ends();
+  page.clear_item_labels();
+  page.clear_user_filter_ends();
+  page.clear_user_filters();
   const google::protobuf::Reflection& reflection = *pb::ExportReply::GetReflection();
   std::vector<const google::protobuf::FieldDescriptor*> fields;
   reflection.ListFields(page, &fields);

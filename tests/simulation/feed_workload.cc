@@ -44,6 +44,7 @@ node::SearchRequest FeedWorkload::DrawSearch() {
     if (request.subject == kVector) request.vector = ViewBytes(generator_.DrawVector());
     if (request.subject == kUser) request.subject_id = generator_.DrawUserId();
     if (request.subject == kItem) request.subject_id = generator_.DrawItemId();
+    if (cluster_.GetScenario().has_labels && random_.DrawBool()) request.filter = generator_.DrawFilter();
   }
   request.count = random_.DrawOneOf({0, 1, 7, 60, 1000});
   request.with_scores = random_.DrawBool(0.8);

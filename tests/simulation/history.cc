@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/hash.h"
+#include "protocol/label_column.h"
 
 namespace snapknn::simulation {
 namespace {
@@ -228,21 +229,26 @@ void History::RecordExport(const pb::ExportRequest& request, uint32_t shard_coun
 }
 
 void History::RecordInspection(uint64_t snapshot, const pb::InspectRequest& request, pb::InspectReply reply) {
-  AddObservation(
-      snapshot, [request, reply = std::move(reply)](const Reference& reference, const pb::SnapshotRecord&) {
-        std::vector<float> expected;
-        if (request.has_user_id()) {
-          if (reference.GetUsers().contains(request.user_id()))
-            expected = reference.GetUsers().at(request.user_id()).vector;
-        } else if (reference.GetItems().contains(request.item_id())) {
-          const Reference::Item& item = reference.GetItems().at(request.item_id());
-          expected = item.vector;
-          RequireEqual("expire_time_ms of an inspected item", reply.expire_time_ms(), *item.expire_time_ms);
-        }
-        RequireThat(reply.is_present() == !expected.empty() && reply.vector() == ViewBytes(expected),
-                    "inspecting [{}] gives {}, expected {}", request.ShortDebugString(),
-                    CopyArray<float>(reply.vector()), expected);
-      });
+  AddObservation(snapshot, [request, reply = std::move(reply)](const Reference& reference,
+                                                               const pb::SnapshotRecord&) {
+    std::vector<float> expected;
+    if (request.has_user_id()) {
+      if (reference.GetUsers().contains(request.user_id())) {
+        const Reference::User& user = reference.GetUsers().at(request.user_id());
+        expected = user.vector;
+        RequireThat(reply.filter() == user.filter, "user {} is inspected with another filter",
+                    request.user_id());
+      }
+    } else if (reference.GetItems().contains(request.item_id())) {
+      const Reference::Item& item = reference.GetItems().at(request.item_id());
+      expected = item.vector;
+      RequireThat(reply.labels() == item.labels, "item {} is inspected with other labels", request.item_id());
+      RequireEqual("expire_time_ms of an inspected item", reply.expire_time_ms(), *item.expire_time_ms);
+    }
+    RequireThat(reply.is_present() == !expected.empty() && reply.vector() == ViewBytes(expected),
+                "inspecting [{}] gives {}, expected {}", request.ShortDebugString(),
+                CopyArray<float>(reply.vector()), expected);
+  });
 }
 
 void History::AddObservation(uint64_t snapshot,
@@ -259,6 +265,7 @@ void History::CheckUserList(const Reference& reference, uint64_t user_id, Query 
   const Reference::User user =
       is_uncertain ? Reference::User{uncertain_users_.at(user_id)} : reference.GetUsers().at(user_id);
   query.vector = user.vector;
+  query.filters.push_back(user.filter);
   query.excluded_ids.insert(query.excluded_ids.end(), user.excluded_ids.begin(), user.excluded_ids.end());
   CheckList(fmt::format("{} with {} exclusions", subject, user.excluded_ids.size()),
             reference.ComputeList(query), entry, has_scores);
@@ -269,7 +276,8 @@ std::map<uint64_t, NeighborList> History::ComputeShardLists(const Reference& ref
   std::map<uint64_t, NeighborList> lists;
   for (const auto& [user_id, user] : reference.GetUsers()) {
     if (GetShardIndex(user_id, shard_count) == shard)
-      lists[user_id] = reference.ComputeList({user.vector, scenario_.config.k, user.excluded_ids});
+      lists[user_id] =
+          reference.ComputeList({user.vector, scenario_.config.k, user.excluded_ids, {}, {user.filter}});
   }
   return lists;
 }
@@ -279,6 +287,7 @@ void History::CheckSearch(const Reference& reference, const node::SearchRequest&
   Query query{CopyArray<float>(request.vector), request.count == 0 ? scenario_.config.k : request.count,
               CopyArray<uint64_t>(request.excluded_ids)};
   if (request.after) query.after = {request.after->score, request.after->item_id};
+  query.filters.push_back(request.filter);
   const uint64_t id = request.subject_id;
   try {
     if (request.subject == node::SearchRequest::Subject::kUser)
@@ -323,6 +332,10 @@ void History::CheckExport(const Reference& reference, const pb::ExportRequest& r
     RequireThat(
         !request.with_users() || get_row(reply.user_vectors(), row, vector_bytes) == ViewBytes(vector),
         "user {} is exported with another vector", id);
+    RequireThat(!request.with_users() ||
+                    GetUserFilters(reply).GetRow(row) ==
+                        (uncertain_users_.contains(id) ? "" : reference.GetUsers().at(id).filter),
+                "user {} is exported with another filter", id);
     if (!request.with_lists()) continue;
     const size_t list_bytes = sizeof(uint64_t) * LoadValue<uint32_t>(reply.list_lengths(), row);
     const node::LookupEntry entry{true, reply.neighbor_ids().substr(list_offset, list_bytes),
@@ -340,6 +353,8 @@ void History::CheckExport(const Reference& reference, const pb::ExportRequest& r
     const Reference::Item& item = reference.GetItems().at(item_ids[row]);
     RequireThat(get_row(reply.item_vectors(), row, vector_bytes) == ViewBytes(item.vector),
                 "item {} is exported with another vector", item_ids[row]);
+    RequireThat(GetItemLabels(reply).GetRow(row) == item.labels, "item {} is exported with other labels",
+                item_ids[row]);
     RequireEqual("an exported expire time", LoadValue<int64_t>(reply.expire_times(), row),
                  *item.expire_time_ms);
   }
@@ -359,6 +374,12 @@ void History::CheckWindow(uint64_t position, const pb::SnapshotRecord& record) c
 void History::CheckRecord(const Reference& reference, const Reference::ItemChanges& changes,
                           const pb::SnapshotRecord& record) const {
   RequireEqual("item_count", record.item_count(), reference.GetItems().size());
+  uint64_t label_bytes = 0;
+  for (const auto& [id, item] : reference.GetItems()) label_bytes += item.labels.size();
+  RequireEqual("label_bytes", record.label_bytes(), label_bytes);
+  uint64_t filter_bytes = 0;
+  for (const auto& [id, user] : reference.GetUsers()) filter_bytes += user.filter.size();
+  RequireEqual("filter_bytes", record.filter_bytes(), filter_bytes);
   const size_t user_count = reference.GetUsers().size();
   RequireThat(
       record.user_count() >= user_count && record.user_count() <= user_count + uncertain_users_.size(),

@@ -6,6 +6,8 @@
 #include <set>
 
 #include "base/bytes.h"
+#include "protocol/label_column.h"
+#include "protocol/labels.h"
 
 namespace snapknn::simulation {
 namespace {
@@ -32,6 +34,7 @@ void Reference::ApplyWrite(const pb::WriteRequest& request) {
   size_t row = 0;
   for (const uint64_t id : CopyArray<uint64_t>(request.item_ids())) {
     Item& item = items_[id] = {.vector = copy_row(request.item_vectors(), row)};
+    item.labels = GetItemLabels(request).GetRow(row);
     if (request.has_expire_times()) {
       item.expire_time_ms = LoadValue<int64_t>(request.expire_times(), row);
     } else if (config_.window.count() == 0) {
@@ -47,7 +50,21 @@ void Reference::ApplyWrite(const pb::WriteRequest& request) {
   row = 0;
   for (const uint64_t id : CopyArray<uint64_t>(request.updated_item_ids())) {
     if (const auto item = items_.find(id); item != items_.end())
-      item->second = {copy_row(request.updated_item_vectors(), row), item->second.expire_time_ms};
+      item->second = {copy_row(request.updated_item_vectors(), row), item->second.expire_time_ms, false,
+                      item->second.labels};
+    ++row;
+  }
+  row = 0;
+  for (const uint64_t id : CopyArray<uint64_t>(request.relabeled_item_ids())) {
+    if (const auto item = items_.find(id); item != items_.end()) {
+      item->second.labels = GetRelabeledLabels(request).GetRow(row);
+      item->second.is_in_snapshot = false;
+    }
+    ++row;
+  }
+  row = 0;
+  for (const uint64_t id : CopyArray<uint64_t>(request.filtered_user_ids())) {
+    if (users_.contains(id)) users_[id].filter = GetUserFilters(request).GetRow(row);
     ++row;
   }
   row = 0;
@@ -95,6 +112,9 @@ NeighborList Reference::ComputeList(const Query& query) const {
   keys.reserve(items_.size());
   const std::set<uint64_t> excluded_ids(query.excluded_ids.begin(), query.excluded_ids.end());
   for (const auto& [id, item] : items_) {
+    if (!std::ranges::all_of(query.filters,
+                             [&](std::string_view filter) { return PassesFilter(item.labels, filter); }))
+      continue;
     const std::pair key(sign * ComputeScore(query.vector, item.vector), id);
     const bool is_after = !query.after || key > std::pair(sign * query.after->first, query.after->second);
     if (is_after && !excluded_ids.contains(id)) keys.push_back(key);

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "protocol/api.pb.h"
@@ -24,6 +25,7 @@ struct Query {
   size_t count = 0;
   std::vector<uint64_t> excluded_ids;
   std::optional<std::pair<double, uint64_t>> after;  // Only the items after this score and ID qualify.
+  std::vector<std::string> filters = {};             // An item must pass all of these encoded filters.
 };
 
 class Reference {
@@ -32,11 +34,13 @@ class Reference {
     std::vector<float> vector;
     std::optional<int64_t> expire_time_ms;  // Unset until a snapshot starts the item's window.
     bool is_in_snapshot = false;
+    std::string labels = {};  // Encoded.
   };
 
   struct User {
     std::vector<float> vector;
     std::vector<uint64_t> excluded_ids;  // The oldest exclusion is first.
+    std::string filter = {};             // Encoded.
   };
 
   struct ItemChanges {

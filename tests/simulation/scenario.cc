@@ -159,6 +159,7 @@ Scenario DrawScenario(Random& random) {
   // The quota splits a snapshot into several rounds, as searches_per_round does.
   if (scenario.tuning.searches_per_round < Tuning().searches_per_round && random.DrawBool(0.4))
     scenario.tuning.max_delta_quota_bytes = random.DrawOneOf({48, 96, 300});
+  scenario.has_labels = random.DrawBool();
   return scenario;
 }
 
@@ -178,6 +179,7 @@ std::string DescribeScenario(const Scenario& scenario) {
       config.hot_item_limit, static_cast<int>(scenario.distribution), scenario.user_id_count,
       scenario.item_id_count, tuning.max_direct_node_count, tuning.round_bytes_per_node,
       tuning.searches_per_round, tuning.max_checkpoint_age, scenario.max_cache_bytes, config.exclusion_limit);
+  if (scenario.has_labels) text.insert(0, "labels ");
   for (const Fault fault : scenario.faults) text += fmt::format(" {}", GetFaultName(fault));
   return text;
 }

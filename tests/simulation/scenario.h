@@ -77,6 +77,7 @@ struct Scenario {
   bool has_exports;
   bool has_exclusions;
   bool has_item_updates;
+  bool has_labels = false;
   bool has_sources;
   bool has_searches;
   bool has_change_readers;

@@ -2,6 +2,7 @@
 
 #include "protocol/records.h"
 #include "segments/segment_format.h"
+#include "simulation/label_generator.h"
 
 namespace snapknn::simulation {
 namespace {
@@ -30,6 +31,7 @@ void UserTraces::AddUsers(const pb::WriteRequest& request) {
   add_patterns(request.user_ids(), sizeof(uint64_t), kUserId);
   add_patterns(request.user_vectors(), request.user_vectors().size() / user_count, "a vector");
   add_patterns(request.excluded_item_ids(), sizeof(uint64_t), "an exclusion");
+  add_patterns(request.user_filters(), 1 + LabelGenerator::kUniqueLabelBytes, "a filter");
 }
 
 void UserTraces::ExemptChangeFiles(Cluster& cluster) {

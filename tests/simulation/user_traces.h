@@ -7,7 +7,8 @@ namespace snapknn::simulation {
 
 class UserTraces {
  public:
-  // Adds the user IDs, the vectors and the excluded item IDs of `request`. Their bytes must be unique.
+  // Adds the user IDs, the vectors, the filters and the excluded item IDs of `request`. Their bytes must be
+  // unique.
   void AddUsers(const pb::WriteRequest& request);
   // Lets the current segments of the change feed hold user IDs until they are collected, which is some
   // seconds after their records expire.

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "base/bytes.h"
+#include "protocol/label_column.h"
 #include "simulation/reference.h"
 
 namespace snapknn::simulation {
@@ -27,6 +28,7 @@ WriteGenerator::WriteGenerator(Random& random, const Scenario& scenario)
   for (std::vector<float>& topic : topics_) {
     for (float& value : topic) value = random.DrawNoise();
   }
+  if (scenario.has_labels) labels_.emplace(random);
 }
 
 std::vector<float> WriteGenerator::DrawVector() {
@@ -94,6 +96,9 @@ std::vector<uint64_t> WriteGenerator::DrawIds(size_t count, size_t id_count, std
 void WriteGenerator::AddItems(pb::WriteRequest& request, const std::vector<uint64_t>& ids, int64_t time_ms) {
   request.set_item_ids(PackIds(ids));
   request.set_item_vectors(DrawVectors(ids, item_vectors_));
+  for (size_t row = 0; labels_ && row < ids.size(); ++row)
+    SetColumnRow(*request.mutable_item_label_ends(), *request.mutable_item_labels(), row,
+                 labels_->DrawLabels());
   if (ids.empty() || random_.DrawBool()) return;
   for (size_t row = 0; row < ids.size(); ++row) {
     int64_t expire_time_ms =
@@ -122,6 +127,16 @@ void WriteGenerator::AddExclusions(pb::WriteRequest& request) {
   }
 }
 
+// Most written users get a filter. The others keep theirs, and the remaining rows may be absent or deleted.
+void WriteGenerator::AddFilters(pb::WriteRequest& request) {
+  std::set<uint64_t> user_ids;
+  for (const uint64_t id : CopyArray<uint64_t>(request.user_ids() + request.deleted_user_ids())) {
+    if (random_.DrawBool(0.7)) user_ids.insert(id);
+  }
+  DrawIds(random_.DrawOneOf({0, 0, 1, 5}), scenario_.user_id_count, user_ids);
+  for (const uint64_t id : user_ids) AddFilterRow(request, id, DrawFilter());
+}
+
 pb::WriteRequest WriteGenerator::DrawMixedWrite(int64_t time_ms, size_t item_count, size_t user_count) {
   pb::WriteRequest request;
   std::set<uint64_t> item_ids;
@@ -138,6 +153,11 @@ pb::WriteRequest WriteGenerator::DrawMixedWrite(int64_t time_ms, size_t item_cou
     request.set_updated_item_ids(PackIds(ids));
     request.set_updated_item_vectors(DrawVectors(ids, item_vectors_));
   }
+  if (labels_) {
+    for (const uint64_t id : DrawIds(random_.DrawOneOf({0, 1, 20}), next_burst_index_, item_ids))
+      AddRelabelRow(request, id, labels_->DrawLabels());
+    AddFilters(request);
+  }
   if (item_ids.empty() && user_ids.empty()) AddItems(request, {0}, time_ms);
   if (scenario_.has_exclusions) AddExclusions(request);
   return request;
@@ -153,6 +173,8 @@ void WriteGenerator::ScheduleBurst(int64_t time_ms) {
   const double takedown_share = random_.DrawOneOf({0.0, 0.5, 0.95, 1.0, 1.0});
   pb::WriteRequest takedown;
   const bool is_slow = random_.DrawBool(0.25);
+  const bool has_equal_labels = labels_ && random_.DrawBool();
+  const std::string labels = has_equal_labels ? labels_->DrawLabels() : "";
   for (int64_t part = is_slow ? 15 : random_.DrawInteger(1, 4); part > 0; --part) {
     pb::WriteRequest request;
     for (int row = is_slow ? 3 : random_.DrawOneOf({30, 100, 200}); row > 0; --row) {
@@ -160,6 +182,7 @@ void WriteGenerator::ScheduleBurst(int64_t time_ms) {
       AppendValue(*request.mutable_item_ids(), id);
       for (const float value : center)
         AppendValue<float>(*request.mutable_item_vectors(), value * (1 + spread * random_.DrawNoise()));
+      if (labels_) AppendItemLabels(request, has_equal_labels ? labels : labels_->DrawLabels());
       if (expires) AppendValue(*request.mutable_expire_times(), end_time_ms);
       if (random_.DrawBool(takedown_share)) AppendValue(*takedown.mutable_expired_item_ids(), id);
     }
@@ -211,6 +234,7 @@ pb::WriteRequest WriteGenerator::DrawUniqueUsers(std::span<const uint64_t> user_
     AppendValue(*request.mutable_user_ids(), user_id);
     for (size_t index = 0; index < scenario_.config.space.dimension; ++index)
       AppendValue<float>(*request.mutable_user_vectors(), random_.DrawNoise());
+    if (labels_) AddFilterRow(request, user_id, labels_->DrawUniqueFilter());
     AppendValue(*request.mutable_excluded_user_ids(), user_id);
     AppendValue<uint64_t>(*request.mutable_excluded_item_ids(), random_.DrawBits());
   }

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
 
 #include "protocol/api.pb.h"
+#include "simulation/label_generator.h"
 #include "simulation/scenario.h"
 
 namespace snapknn::simulation {
@@ -27,7 +29,7 @@ class WriteGenerator {
   pb::WriteRequest DrawNewUser();
   // Returns a write of every user that DrawWrite may use.
   pb::WriteRequest DrawAllUsers();
-  // Gives each user a vector and an excluded item ID whose bytes occur in no other write.
+  // Gives each user a vector, an excluded item ID and any filter, whose bytes occur in no other write.
   pb::WriteRequest DrawUniqueUsers(std::span<const uint64_t> user_ids);
   // Returns a request that is invalid in one row, and would change some lists if its other rows were applied.
   pb::WriteRequest DrawInvalidWrite();
@@ -35,6 +37,8 @@ class WriteGenerator {
   pb::WriteRequest CreateFullDeletion() const;
 
   std::vector<float> DrawVector();
+  // Returns an encoded filter, which is empty in a scenario without labels.
+  std::string DrawFilter() { return labels_ ? labels_->DrawFilter() : std::string(); }
   // These two return an ID that DrawWrite may use.
   uint64_t DrawUserId() { return DrawId(scenario_.user_id_count); }
   uint64_t DrawItemId() { return DrawId(next_burst_index_); }
@@ -54,6 +58,7 @@ class WriteGenerator {
   void AddItems(pb::WriteRequest& request, const std::vector<uint64_t>& ids, int64_t time_ms);
   void AddUsers(pb::WriteRequest& request, const std::vector<uint64_t>& ids);
   void AddExclusions(pb::WriteRequest& request);
+  void AddFilters(pb::WriteRequest& request);
   pb::WriteRequest DrawMixedWrite(int64_t time_ms, size_t item_count, size_t user_count);
   void ScheduleBurst(int64_t time_ms);
 
@@ -66,6 +71,7 @@ class WriteGenerator {
   int remaining_load_count_;
   size_t new_user_count_ = 0;
   size_t next_burst_index_;
+  std::optional<LabelGenerator> labels_;
   std::multimap<int64_t, pb::WriteRequest> scheduled_writes_;  // By time.
 };
 

@@ -16,6 +16,7 @@ void CountRows(pb::LogEntry& entry, const pb::WriteSummary& write) {
   entry.set_removal_count(entry.removal_count() + write.removal_count());
   entry.set_user_count(entry.user_count() + write.user_count());
   entry.set_exclusion_count(entry.exclusion_count() + write.exclusion_count());
+  entry.set_label_bytes(entry.label_bytes() + write.label_bytes() + write.filter_bytes());
 }
 
 // Returns the entry that the batch adds to the backlog if all of its writes are accepted.

@@ -16,6 +16,7 @@ struct Backlog {
     removal_count += sign * entry.removal_count();
     user_count += sign * entry.user_count();
     exclusion_count += sign * entry.exclusion_count();
+    label_bytes += sign * entry.label_bytes();
   }
 
   uint64_t entry_count = 0;
@@ -25,6 +26,7 @@ struct Backlog {
   uint64_t removal_count = 0;
   uint64_t user_count = 0;
   uint64_t exclusion_count = 0;
+  uint64_t label_bytes = 0;  // Of labels and filters.
 };
 
 }  // namespace snapknn::coordinator

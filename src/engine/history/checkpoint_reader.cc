@@ -20,13 +20,18 @@ bool CheckpointReader::IsFinished() const {
 }
 
 std::string CheckpointReader::ReadItems(size_t max_bytes) {
-  const size_t count = std::min(item_rows_.size() - next_item_,
-                                max_bytes / GetStoredItemBytes(shard_.items->GetDimension()) + 1);
+  size_t count = 0;
+  for (size_t byte_count = 0; next_item_ + count < item_rows_.size() && byte_count <= max_bytes; ++count) {
+    byte_count += GetStoredItemBytes(shard_.items->GetDimension()) +
+                  shard_.items->GetLabels(item_rows_[next_item_ + count]).GetBytes().size();
+  }
   if (count == 0) return {};
   ItemChanges changes;
   changes.inserted.vectors = shard_.items->ReadVectors(std::span(item_rows_).subspan(next_item_, count));
-  for (const size_t end = next_item_ + count; next_item_ < end; ++next_item_)
+  for (const size_t end = next_item_ + count; next_item_ < end; ++next_item_) {
     changes.inserted.AddRow(shard_.items->GetItem(item_rows_[next_item_]).id, {}, item_states_[next_item_]);
+    changes.inserted.SetLastTag(shard_.items->GetLabels(item_rows_[next_item_]));
+  }
   return std::move(changes.EncodeDeltas(max_bytes).at(0));
 }
 
@@ -35,9 +40,13 @@ PendingSegment CheckpointReader::ReadSegment(size_t segment_bytes) {
   const size_t batch_size = std::clamp<size_t>(segment_bytes / 8192, 1, 1024);
   std::string user_section;
   while (next_slot_ < slot_count_ && user_section.size() < segment_bytes) {
-    std::vector<Slot> slots(std::min(batch_size, slot_count_ - next_slot_));
-    std::iota(slots.begin(), slots.end(), next_slot_);
-    next_slot_ += slots.size();
+    std::vector<Slot> slots;
+    for (size_t filter_bytes = 0;
+         next_slot_ < slot_count_ && slots.size() < batch_size && filter_bytes <= segment_bytes / 4;
+         ++next_slot_) {
+      slots.push_back(next_slot_);
+      filter_bytes += shard_.users->GetFilter(next_slot_, round_).GetBytes().size();
+    }
     shard_.users->EncodeUsers(slots, round_, user_section);
   }
   const size_t remaining_bytes = segment_bytes - std::min(segment_bytes, user_section.size());

@@ -11,7 +11,8 @@ namespace snapknn::engine {
 DeltaMerger::UserCopy DeltaMerger::ReadStoredUser(uint64_t user_id, size_t version) const {
   UserCopy user;
   const bool is_readable = users_.ReadUser(user_id, rounds_[version], [&](const UserView& view) {
-    if (view.state != UserState::kAbsent) user = {view.state, users_.ReadVector(view), view.list.CopyList()};
+    if (view.state != UserState::kAbsent)
+      user = {view.state, users_.ReadVector(view), view.list.CopyList(), users_.GetFilter(view)};
   });
   SNAPKNN_CHECK(is_readable);
   std::vector<Neighbor>& entries = user.list.entries;
@@ -42,7 +43,9 @@ void DeltaMerger::AddUser(uint64_t user_id) {
                 .removed_indices = ViewBytes(difference.removed_indices),
                 .added_entries = ViewBytes(difference.added_entries)};
   if (ViewBounds(next.list) != ViewBounds(previous.list)) edit.bounds = ViewBounds(next.list);
-  if (next.vector != previous.vector) edit.vector = next.vector;
+  if (next.state != UserState::kAbsent && next.filter != previous.filter)
+    edit.filter = next.filter.GetBytes();
+  if (next.vector != previous.vector || edit.filter) edit.vector = next.vector;
   edit.AppendTo(user_edits_);
 }
 

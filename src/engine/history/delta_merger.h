@@ -40,6 +40,7 @@ class DeltaMerger {
     UserState state = UserState::kAbsent;
     std::string vector;
     NeighborList list;
+    index::TagView filter = {};
 
     friend bool operator==(const UserCopy&, const UserCopy&) = default;
   };

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/hash.h"
+#include "protocol/label_column.h"
 #include "protocol/records.h"
 
 namespace snapknn::engine {
@@ -11,13 +12,14 @@ namespace {
 // The shard depends on the high bits of the hash, so the low bits are independent of it.
 uint32_t HashExportedId(uint64_t id) { return static_cast<uint32_t>(MixBits(id)); }
 
-// An insertion is followed by its vector.
+// An insertion is followed by its vector and its labels.
 struct [[gnu::packed]] ItemEdit {
   enum class Kind : uint8_t { kInsertion, kRemoval, kWindowStart };
 
   Kind kind;
   uint64_t id = 0;
   int64_t expire_time_ms = 0;
+  uint16_t label_bytes = 0;
 };
 
 std::string_view ViewEdit(const ItemEdit& edit) { return ViewBytes(std::span(&edit, 1)); }
@@ -68,8 +70,9 @@ void ExportBuckets::AddUserEdits(std::string_view section) {
     } else if (edit.state == UserState::kAbsent || !edit.vector.empty()) {
       // Without its list, a present user stays pending.
       reduced_edit.clear();
-      UserEdit{edit.user_id, std::min(edit.state, UserState::kPending), {}, edit.vector}.AppendTo(
-          reduced_edit);
+      UserEdit reduced{edit.user_id, std::min(edit.state, UserState::kPending), {}, edit.vector};
+      reduced.filter = edit.filter;
+      reduced.AppendTo(reduced_edit);
       AppendEdit(bucket, &Bucket::users, {reduced_edit});
     }
   }
@@ -81,12 +84,14 @@ void ExportBuckets::AddItemEdits(const pb::PrimaryDelta& delta) {
     AppendEdit(buckets_[GetBucketIndex(HashExportedId(id))], &Bucket::items, {ViewEdit({kRemoval, id})});
   const size_t vector_bytes = config_.space.dimension * sizeof(float);
   for (size_t row = 0; row < delta.flags().size(); ++row) {
+    const std::string_view labels = LabelColumn{delta.label_ends(), delta.labels()}.GetRow(row);
     const ItemEdit edit{kInsertion, LoadValue<uint64_t>(delta.ids(), row),
-                        LoadValue<int64_t>(delta.expire_times(), row)};
+                        LoadValue<int64_t>(delta.expire_times(), row), static_cast<uint16_t>(labels.size())};
     Bucket& bucket = buckets_[GetBucketIndex(HashExportedId(edit.id))];
     bucket.has_unstarted_window |= edit.expire_time_ms == kWindowNotStarted;
-    AppendEdit(bucket, &Bucket::items,
-               {ViewEdit(edit), std::string_view(delta.vectors()).substr(row * vector_bytes, vector_bytes)});
+    AppendEdit(
+        bucket, &Bucket::items,
+        {ViewEdit(edit), std::string_view(delta.vectors()).substr(row * vector_bytes, vector_bytes), labels});
   }
   if (!delta.has_window_end_ms()) return;
   for (Bucket& bucket : buckets_) {
@@ -139,6 +144,7 @@ void ExportBuckets::AppendUsers(std::span<const Bucket> buckets, uint32_t cursor
   for (const Slot slot : slots) {
     const uint64_t id = users.GetUsers()[slot].id;
     AppendValue(*reply.mutable_user_ids(), id);
+    if (request_.with_users()) AppendUserFilter(reply, users.GetFilter(slot).GetBytes());
     for (const uint64_t item_id : exclusions.ReadIds(exclusions.GetVersion(id))) {
       AppendValue(*reply.mutable_excluded_user_ids(), id);
       AppendValue(*reply.mutable_excluded_item_ids(), item_id);
@@ -164,9 +170,10 @@ void ExportBuckets::AppendItems(const Bucket& bucket, uint32_t cursor, pb::Expor
   for (auto part = bucket.items.parts.rbegin(); part != bucket.items.parts.rend(); ++part) {
     const SharedBytes bytes = part->ReadBytes();
     for (std::string_view remainder = *bytes; !remainder.empty();) {
-      const bool has_vector = LoadValue<ItemEdit>(remainder).kind == ItemEdit::Kind::kInsertion;
+      const auto edit = LoadValue<ItemEdit>(remainder);
       edits.push_back(remainder);
-      remainder.remove_prefix(sizeof(ItemEdit) + (has_vector ? vector_bytes : 0));
+      remainder.remove_prefix(
+          sizeof(ItemEdit) + (edit.kind == ItemEdit::Kind::kInsertion ? vector_bytes + edit.label_bytes : 0));
     }
     for (; !edits.empty(); edits.pop_back()) {
       CountIterationAndYield();
@@ -181,6 +188,7 @@ void ExportBuckets::AppendItems(const Bucket& bucket, uint32_t cursor, pb::Expor
         AppendValue(*reply.mutable_expire_times(),
                     expire_time_ms == kWindowNotStarted ? window_end_ms : expire_time_ms);
         reply.mutable_item_vectors()->append(edits.back().substr(sizeof(ItemEdit), vector_bytes));
+        AppendItemLabels(reply, edits.back().substr(sizeof(ItemEdit) + vector_bytes, edit.label_bytes));
       }
     }
   }

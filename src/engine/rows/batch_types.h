@@ -41,7 +41,7 @@ using UserDeletions = BatchType<4, Position>;
 using Exclusions = BatchType<5, Exclusion>;
 
 // A user's primary asks an item's primary for the score of an item that the user no longer excludes. A row
-// has the item's ID, the user's vector and the user's ID.
+// has the item's ID, the user's vector, the user's ID and the user's filter.
 using ScoreRequests = BatchType<6, uint64_t>;
 
 // The route step sends a round's net changes. Hot items go to all nodes, which store them, and to their
@@ -80,14 +80,18 @@ struct OldEntry {
 using RescoreRequests = BatchType<20, OldEntry>;
 using DistanceChanges = BatchType<21, double>;
 
-constexpr size_t kBatchKindCount = 22;
+// The scatter step also sends these operations, whose tags are the new labels and filters.
+using ItemRelabels = BatchType<22, Position, DeliveryCounter::kItems>;
+using FilterWrites = BatchType<23, Position>;
+
+constexpr size_t kBatchKindCount = 24;
 
 // The volume of these kinds follows a round's hits, which its input does not bound, or all nodes may send
 // them to the same few. Their messages are therefore spillable, and their receivers read them in pages. One
 // node may also scatter the users of a whole round, of which each receiver gets only its share.
-constexpr uint64_t kSpillableKinds = 1 << Hits::kKind | 1 << HitLimits::kKind | 1 << Balls::kKind |
-                                     1 << UserDelta::kKind | 1 << Queries::kKind |
-                                     1 << QueryExclusions::kKind | 1 << ScoreRequests::kKind |
-                                     1 << RescoreRequests::kKind | 1 << UserWrites::kKind;
+constexpr uint64_t kSpillableKinds =
+    1 << Hits::kKind | 1 << HitLimits::kKind | 1 << Balls::kKind | 1 << UserDelta::kKind |
+    1 << Queries::kKind | 1 << QueryExclusions::kKind | 1 << ScoreRequests::kKind |
+    1 << RescoreRequests::kKind | 1 << UserWrites::kKind | 1 << FilterWrites::kKind;
 
 }  // namespace snapknn::engine

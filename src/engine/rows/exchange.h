@@ -38,10 +38,7 @@ struct BatchPage {
     std::vector<RowBatch<typename Type::Attribute>> batches;
     for (const Message& message : messages) {
       message.VisitBatches(Type::kKind, [&](const RawBatch& batch, const SharedBytes& bytes) {
-        batches.push_back({{ViewArray<uint64_t>(batch.columns[0]), ViewArray<float>(batch.columns[1]),
-                            ViewArray<typename Type::Attribute>(batch.columns[2])},
-                           batch.target,
-                           bytes});
+        batches.push_back(ViewBatch<typename Type::Attribute>(batch, bytes));
       });
     }
     return batches;
@@ -66,7 +63,9 @@ class Outbox {
   // The rows may arrive in several batches, in any order.
   template <typename Type>
   void SendRows(RowSpan<typename Type::Attribute> rows, Destinations destinations, BatchTarget target = {}) {
-    SendBatch(CreateBatch<Type>(rows, target), destinations);
+    CreateBatch<Type>(rows, target).AttachTags(rows.tags, [&](const RawBatch& part) {
+      SendBatch(part, destinations);
+    });
   }
   template <typename Type>
   void SendRows(RowSpan<typename Type::Attribute> rows, rpc::NodeId destination, BatchTarget target = {}) {
@@ -74,12 +73,14 @@ class Outbox {
   }
   template <typename Type>
   void BroadcastRows(RowSpan<typename Type::Attribute> rows) {
-    BroadcastBatch(CreateBatch<Type>(rows, {}));
+    CreateBatch<Type>(rows, {}).AttachTags(rows.tags, [&](const RawBatch& part) { BroadcastBatch(part); });
   }
   // Bypasses the relays, which suits large batches for a fixed, small set of peers.
   template <typename Type>
   void SendRowsDirectly(RowSpan<typename Type::Attribute> rows, rpc::NodeId destination, BatchTarget target) {
-    AppendBatch(CreateBatch<Type>(rows, target), {&destination, 1});
+    CreateBatch<Type>(rows, target).AttachTags(rows.tags, [&](const RawBatch& part) {
+      AppendBatch(part, {&destination, 1});
+    });
   }
 
   // Sends a batch that has arrived at this node as its relay to the next hop.

@@ -7,7 +7,7 @@
 
 namespace snapknn::engine {
 
-// Covers the IDs, vectors and bounds of the rows, in any order. An item counts once in each
+// Covers the IDs, vectors, tags and bounds of the rows, in any order. An item counts once in each
 // searchable view, because a shard stores a renewed item as two rows, and an index may store it as one.
 struct RowDigest {
   static RowDigest DecodeDigest(const pb::RowDigest& message) {

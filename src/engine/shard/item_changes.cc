@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "protocol/label_column.h"
 
 namespace snapknn::engine {
 namespace {
@@ -48,8 +49,14 @@ std::vector<std::string> ItemChanges::EncodeDeltas(size_t delta_bytes) const {
     delta.mutable_removed_ids()->assign(ViewBytes(remaining_ids.first(removed_count)));
     remaining_ids = remaining_ids.subspan(removed_count);
     if (delta.removed_ids().size() <= delta_bytes) {
-      const size_t count =
-          std::min(inserted.GetSize() - row, (delta_bytes - delta.removed_ids().size()) / row_bytes + 1);
+      size_t count = 0;
+      for (size_t byte_count = delta.removed_ids().size();
+           row + count < inserted.GetSize() && byte_count <= delta_bytes; ++count) {
+        const std::string_view labels = inserted.GetTag(row + count).GetBytes();
+        if (!inserted.tags.empty())
+          SetColumnRow(*delta.mutable_label_ends(), *delta.mutable_labels(), count, labels);
+        byte_count += row_bytes + labels.size();
+      }
       delta.mutable_ids()->assign(ViewBytes(std::span(inserted.ids).subspan(row, count)));
       delta.mutable_vectors()->assign(
           ViewBytes(std::span(inserted.vectors).subspan(row * dimension, count * dimension)));
@@ -75,6 +82,9 @@ ItemChanges ItemChanges::DecodeDelta(const pb::PrimaryDelta& delta) {
     changes.inserted.attributes.push_back(
         {LoadValue<int64_t>(delta.expire_times(), row), (flags & kIsHot) != 0, (flags & kIsPublished) != 0});
   }
+  const LabelColumn labels{delta.label_ends(), delta.labels()};
+  for (size_t row = 0; row < labels.GetRowCount(); ++row)
+    changes.inserted.tags.emplace_back(labels.GetRow(row));
   if (delta.has_window_end_ms()) changes.window_end_ms = delta.window_end_ms();
   return changes;
 }

@@ -16,7 +16,8 @@ inline bool IsExpired(int64_t expire_time_ms, int64_t cutoff_time_ms) {
   return expire_time_ms >= 0 && expire_time_ms <= cutoff_time_ms;
 }
 
-// Returns the bytes that an item takes in a delta: its vector, its ID, its expire time and its flags.
+// Returns the bytes that an item takes in a delta beside its labels: its vector, its ID, its expire time and
+// its flags.
 constexpr size_t GetStoredItemBytes(size_t dimension) {
   return dimension * sizeof(float) + sizeof(uint64_t) + sizeof(int64_t) + 1;
 }
@@ -39,7 +40,8 @@ struct ItemChanges {
   static ItemChanges DecodeDelta(const pb::PrimaryDelta& delta);
 
   std::vector<uint64_t> removed_ids;
-  Rows<ItemState> inserted;
+  Rows<ItemState> inserted;  // Their tags are their labels.
+
   std::optional<int64_t> window_end_ms;  // This time is set if the round publishes a snapshot.
 };
 

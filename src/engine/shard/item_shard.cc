@@ -68,6 +68,7 @@ void ItemShard::RemoveItem(uint64_t id) {
   Item& item = items_[*row];
   live_rows_.GetStripe(id).EraseValue(id, *row);
   --item_count_;
+  label_bytes_ -= GetLabels(*row).GetBytes().size();
   removed_rows_.push_back(*row);
   item.is_live = false;
   hot_count_ -= item.is_hot;
@@ -111,13 +112,17 @@ std::vector<row_store::RowId> ItemShard::ApplyChanges(const ItemChanges& changes
     CountIterationAndYield();
     const uint64_t id = changes.inserted.ids[index];
     const ItemState& state = changes.inserted.attributes[index];
+    const index::TagView labels = changes.inserted.GetTag(index);
+    labels_.SetTag(rows[index], labels);
+    label_bytes_ += labels.GetBytes().size();
     items_[rows[index]] = {
         id,
         state.expire_time_ms,
         state.is_published ? index::ItemVersion::kPublished : index::ItemVersion::kUnpublished,
         state.is_hot,
         true,
-        index::ComputeVectorChecksum({sources[index], vectors_.GetRowBytes()})};
+        static_cast<index::RowChecksum>(
+            index::ComputeVectorChecksum({sources[index], vectors_.GetRowBytes()}) ^ labels.GetChecksum())};
     ++item_count_;
     LowerBlockTime(rows[index]);
     hot_count_ += state.is_hot;
@@ -146,6 +151,7 @@ void ItemShard::ReclaimVersions() {
   std::erase_if(removed_rows_, [&](row_store::RowId row) {
     if (items_[row].version == index::ItemVersion::kRemovedButPublished) return false;
     vectors_.FreeRow(row);
+    labels_.SetTag(row, {});
     return true;
   });
 }

@@ -26,7 +26,7 @@ class ItemShard {
     index::ItemVersion version = index::ItemVersion::kUnpublished;
     bool is_hot = false;
     bool is_live = false;
-    index::RowChecksum vector_checksum = 0;
+    index::RowChecksum checksum = 0;  // Of the vector and the labels.
   };
 
   ItemShard(row_store::RowCache& cache, uint32_t dimension)
@@ -40,6 +40,8 @@ class ItemShard {
   size_t GetItemCount() const { return item_count_; }
   // Returns a number above every row.
   size_t GetRowLimit() const { return items_.GetSize(); }
+  // Returns the size of the encoded labels of the live items.
+  uint64_t GetLabelBytes() const { return label_bytes_; }
   size_t GetHotCount() const { return hot_count_; }
   bool HasUnpublishedItems() const { return !unpublished_rows_.ListSlots(1).empty(); }
 
@@ -56,6 +58,7 @@ class ItemShard {
   std::vector<uint64_t> FindExpiredItems(int64_t cutoff_time_ms, size_t limit = SIZE_MAX);
 
   const Item& GetItem(row_store::RowId row) const { return items_[row]; }
+  index::TagView GetLabels(row_store::RowId row) const { return labels_.GetTag(row); }
   // Returns row-major vectors. The row of a removed item stays readable until ReclaimVersions.
   std::vector<float> ReadVectors(std::span<const row_store::RowId> rows) const;
 
@@ -79,6 +82,7 @@ class ItemShard {
   std::atomic<bool> has_lost_rows_ = false;
   row_store::RowStore vectors_;
   row_store::PagedVector<Item> items_;  // The index is the row of the item's vector.
+  index::TagArray labels_;
   static constexpr size_t kStripeCount = 16;
   row_store::StripedIdTable<kStripeCount> live_rows_;
   SlotSet unpublished_rows_;
@@ -90,6 +94,7 @@ class ItemShard {
   std::vector<uint64_t> block_times_;
   size_t item_count_ = 0;
   size_t hot_count_ = 0;
+  uint64_t label_bytes_ = 0;
 };
 
 }  // namespace snapknn::engine

@@ -20,6 +20,7 @@ BallRows Shard::ReadBalls(std::span<const Slot> slots) const {
   BallRows balls{.vectors = users->ReadVectors(slots)};
   const auto add_ball = [&](size_t row) {
     balls.AddRow(users->GetUsers()[slots[row]].id, {}, users->ReadList(slots[row]).GetBall());
+    balls.SetLastTag(users->GetFilter(slots[row]));
   };
   users->VisitSlots(slots, add_ball, kListBoundsBytes);
   return balls;
@@ -27,7 +28,9 @@ BallRows Shard::ReadBalls(std::span<const Slot> slots) const {
 
 size_t Shard::GetSearchWeight(Slot slot) const {
   constexpr size_t kExclusionsPerSearch = 64;
-  return 1 + exclusions->GetVersion(users->GetUsers()[slot].id).id_count / kExclusionsPerSearch;
+  constexpr size_t kFilterBytesPerSearch = 1024;
+  return 1 + exclusions->GetVersion(users->GetUsers()[slot].id).id_count / kExclusionsPerSearch +
+         users->GetFilter(slot).GetBytes().size() / kFilterBytesPerSearch;
 }
 
 size_t Shard::CountSearchableSlots(std::span<const Slot> slots, size_t limit) const {

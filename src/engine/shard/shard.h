@@ -21,10 +21,11 @@ struct Shard {
   void CreateUsers(row_store::RowCache& cache, const ClusterConfig& config, uint64_t oldest_round);
   void CreatePrimaryState(row_store::RowCache& cache, const ClusterConfig& config);
 
-  // Returns the IDs, the vectors and the balls of ready users.
+  // Returns the IDs, the vectors, the balls and the filters of ready users.
   BallRows ReadBalls(std::span<const Slot> slots) const;
 
-  // Returns the memory of the user's search in units of a plain one. A search also carries its exclusions.
+  // Returns the memory of the user's search in units of a plain one. A search also carries its exclusions and
+  // its filter.
   size_t GetSearchWeight(Slot slot) const;
   // Returns how many leading users of `slots` have about the search weight `limit`. The count is positive
   // unless `slots` is empty or `limit` is 0.

@@ -14,6 +14,7 @@ namespace {
 constexpr uint8_t kStateMask = 3;
 constexpr uint8_t kHasBounds = 4;
 constexpr uint8_t kHasVector = 8;
+constexpr uint8_t kHasFilter = 64;  // A uint32 size and the filter follow the vector.
 constexpr size_t kBoundsBytes = 2 * sizeof(Neighbor);
 
 struct [[gnu::packed]] EditHeader {
@@ -67,12 +68,16 @@ std::string_view DecodeIndices(std::string_view values, std::pmr::memory_resourc
 void UserEdit::AppendTo(std::string& delta) const {
   SNAPKNN_CHECK(GetAddedCount() <= UINT16_MAX);
   const auto flags = static_cast<uint8_t>(static_cast<uint8_t>(state) | (bounds.empty() ? 0 : kHasBounds) |
-                                          (vector.empty() ? 0 : kHasVector));
+                                          (vector.empty() ? 0 : kHasVector) | (filter ? kHasFilter : 0));
   EditHeader header{user_id, flags, 0, static_cast<uint16_t>(GetAddedCount())};
   const size_t header_offset = delta.size();
   AppendValue(delta, header);
   if (!bounds.empty()) delta.append(bounds);
   if (!vector.empty()) delta.append(vector);
+  if (filter) {
+    AppendValue<uint32_t>(delta, filter->size());
+    delta.append(*filter);
+  }
   header.removed_count = AppendIndices(delta, removed_indices);
   if (!added_entries.empty()) delta.append(added_entries);
   std::memcpy(&delta[header_offset], &header, sizeof(header));
@@ -84,12 +89,15 @@ UserEdit UserEdit::DecodeEdit(const char*& input, uint32_t dimension,
     return std::string_view(std::exchange(input, input + size), size);
   };
   const auto header = LoadValue<EditHeader>(take_bytes(sizeof(EditHeader)));
-  return {.user_id = header.user_id,
-          .state = static_cast<UserState>(header.flags & kStateMask),
-          .bounds = take_bytes((header.flags & kHasBounds) != 0 ? kBoundsBytes : 0),
-          .vector = take_bytes((header.flags & kHasVector) != 0 ? dimension * sizeof(float) : 0),
-          .removed_indices = DecodeIndices(take_bytes(header.removed_count * sizeof(uint16_t)), arena),
-          .added_entries = take_bytes(header.added_count * sizeof(Neighbor))};
+  UserEdit edit{.user_id = header.user_id,
+                .state = static_cast<UserState>(header.flags & kStateMask),
+                .bounds = take_bytes((header.flags & kHasBounds) != 0 ? kBoundsBytes : 0),
+                .vector = take_bytes((header.flags & kHasVector) != 0 ? dimension * sizeof(float) : 0)};
+  if ((header.flags & kHasFilter) != 0)
+    edit.filter = take_bytes(LoadValue<uint32_t>(take_bytes(sizeof(uint32_t))));
+  edit.removed_indices = DecodeIndices(take_bytes(header.removed_count * sizeof(uint16_t)), arena);
+  edit.added_entries = take_bytes(header.added_count * sizeof(Neighbor));
+  return edit;
 }
 
 std::string_view ViewBounds(const NeighborList& list) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory_resource>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -25,6 +26,8 @@ struct UserEdit {
   std::string_view vector;           // The new vector, or empty.
   std::string_view removed_indices;  // Ascending uint16 indices into the old list.
   std::string_view added_entries;    // Ascending Neighbor values.
+  // The new encoded filter, which needs `vector`. Without it, a present user keeps its filter.
+  std::optional<std::string_view> filter = {};
 
   size_t GetRemovedCount() const { return removed_indices.size() / sizeof(uint16_t); }
   size_t GetAddedCount() const { return added_entries.size() / sizeof(Neighbor); }

@@ -162,6 +162,7 @@ void UserShard::SetVersion(Slot slot, const UserVersion& version) {
   if (version.state == UserState::kPending) pending_slots_.AddSlot(slot);
   if (version.state == UserState::kAbsent) absent_slots_.push_back(slot);
   entry_count_ += version.list_size - user.list_size;
+  filter_bytes_ += filters_.GetTag(version.vector_row).GetBytes().size() - GetFilter(slot).GetBytes().size();
   user = version;
 }
 
@@ -252,7 +253,10 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size, co
   }
   if (edit.state != UserState::kAbsent && !edit.vector.empty()) {
     GrowVector(vector_checksums_, size_t{next.vector_row} + 1);
-    vector_checksums_[next.vector_row] = index::ComputeVectorChecksum(std::as_bytes(std::span(edit.vector)));
+    const index::Tag filter = edit.filter ? index::Tag(*edit.filter) : index::Tag(GetFilter(slot));
+    filters_.SetTag(next.vector_row, filter);
+    vector_checksums_[next.vector_row] =
+        index::ComputeVectorChecksum(std::as_bytes(std::span(edit.vector))) ^ filter.GetChecksum();
   }
   LookupEffect effect = LookupEffect::kUnknown;
   if (edit.state == UserState::kReady) {
@@ -294,8 +298,13 @@ void UserShard::AddVersion(Slot slot, const UserVersion& next, LookupEffect effe
   SetVersion(slot, next);
 }
 
+void UserShard::FreeVectorRow(row_store::RowId row) {
+  vectors_.FreeRow(row);
+  filters_.SetTag(row, {});
+}
+
 void UserShard::FreeRows(RetiredRows& rows) {
-  for (const row_store::RowId row : rows.vector_rows) vectors_.FreeRow(row);
+  for (const row_store::RowId row : rows.vector_rows) FreeVectorRow(row);
   for (const row_store::RowId row : rows.patch_rows) patches_.FreeRow(row);
   for (const SizedRow row : rows.list_rows) lists_.FreeRow(row);
   rows = {};
@@ -322,7 +331,7 @@ void UserShard::ApplyEditWithPostings(Slot slot, const UserEdit& edit, const Lis
 }
 
 void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector,
-                            const ListView* known_list) {
+                            const ListView* known_list, std::optional<std::string_view> filter) {
   const User& user = users_[slot];
   // Unless the user stays ready, the whole list is replaced, and its entries need not be compared.
   const bool stays_ready = user.state == UserState::kReady && state == UserState::kReady;
@@ -339,10 +348,14 @@ void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list
   }
   if (!has_same_ball && user.state == UserState::kReady) changes_.removed_ball_ids.push_back(user.id);
   if (!has_same_ball && state == UserState::kReady) changes_.new_ball_slots.push_back(slot);
-  EditUser(slot,
-           {user.id, state, has_same_bounds ? "" : ViewBounds(list), vector, ViewBytes(removed_indices),
-            ViewBytes(added_entries)},
-           stays_ready ? &old_list : nullptr);
+  UserEdit edit{user.id,
+                state,
+                has_same_bounds ? "" : ViewBounds(list),
+                vector,
+                ViewBytes(removed_indices),
+                ViewBytes(added_entries)};
+  edit.filter = filter;
+  EditUser(slot, edit, stays_ready ? &old_list : nullptr);
 }
 
 void UserShard::SetList(Slot slot, const NeighborList& list, const ListView* old_list) {
@@ -356,8 +369,8 @@ void UserShard::ResetReadyUsers() {
   BuildReverseTable(serial_runner);
 }
 
-void UserShard::PutUser(uint64_t id, std::span<const float> vector) {
-  ReplaceUser(FindOrAddSlot(id), UserState::kPending, {}, ViewBytes(vector));
+void UserShard::PutUser(uint64_t id, std::span<const float> vector, std::optional<std::string_view> filter) {
+  ReplaceUser(FindOrAddSlot(id), UserState::kPending, {}, ViewBytes(vector), nullptr, filter);
 }
 
 void UserShard::ApplyDelta(std::string_view delta) {

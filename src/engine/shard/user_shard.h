@@ -16,6 +16,7 @@
 #include "engine/shard/reverse_table.h"
 #include "engine/shard/undo_log.h"
 #include "index/row_checksum.h"
+#include "index/tag.h"
 #include "row_store/id_table.h"
 
 namespace snapknn::engine {
@@ -109,6 +110,12 @@ class UserShard {
   // Returns the row-major vectors of users that are not absent.
   std::vector<float> ReadVectors(std::span<const Slot> slots) const;
   PinnedList ReadList(Slot slot) const;
+  // These return the filter of the current version, of the one after `round`, and of a view's.
+  index::TagView GetFilter(Slot slot) const { return filters_.GetTag(users_[slot].vector_row); }
+  index::TagView GetFilter(Slot slot, uint64_t round) const;
+  index::TagView GetFilter(const UserView& user) const { return filters_.GetTag(user.vector_row); }
+  // Returns the size of the encoded filters of the present users.
+  uint64_t GetFilterBytes() const { return filter_bytes_; }
   // The user must be kReady. This reads no row.
   index::RowChecksum GetBallChecksum(Slot slot) const;
   // Calls visit(index) for each index of `slots` in order, after starting to load the first `list_bytes` of
@@ -133,7 +140,8 @@ class UserShard {
   void ResetUser(Slot slot, UserState state) { ReplaceUser(slot, state, {}, {}); }
   // Makes every kReady user kPending, without reading a list.
   void ResetReadyUsers();
-  void PutUser(uint64_t id, std::span<const float> vector);
+  // Without a `filter`, a present user keeps its filter.
+  void PutUser(uint64_t id, std::span<const float> vector, std::optional<std::string_view> filter = {});
 
   struct Changes {
     std::vector<Buffer> deltas;              // The deltas must be applied in this order.
@@ -176,7 +184,7 @@ class UserShard {
   void GrowTables();
   Slot FindOrAddSlot(uint64_t id);
   void ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector,
-                   const ListView* known_list = nullptr);
+                   const ListView* known_list = nullptr, std::optional<std::string_view> filter = {});
   // Returns false, and changes nothing, if the edit needs a spilled list but must not read the disk.
   bool ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk = true,
                  const ListView* old_list = nullptr);
@@ -191,6 +199,7 @@ class UserShard {
   void MergeUnpublishedUndoLogs();
   void TruncateRetiredLists();
   void FreeRows(RetiredRows& rows);
+  void FreeVectorRow(row_store::RowId row);
   void SetVersion(Slot slot, const UserVersion& version);
   UndoLog& GetUndoLog();
   void CloseDelta();
@@ -201,6 +210,8 @@ class UserShard {
   row_store::RowStore vectors_;
   row_store::RowStore patches_;
   SizeClassStore lists_;
+  // A filter belongs to a vector row, and so shares its versions. Only the writer uses this array.
+  index::TagArray filters_;
   // By vector row, and by size class and list row. No edit changes the bounds within a list row.
   std::vector<index::RowChecksum> vector_checksums_;
   std::vector<std::vector<index::RowChecksum>> bound_checksums_;
@@ -221,6 +232,7 @@ class UserShard {
   size_t metered_delta_bytes_ = 0;
   uint32_t entry_budget_ = 0;
   size_t entry_count_ = 0;
+  uint64_t filter_bytes_ = 0;
   std::array<size_t, 3> state_counts_{};
   SlotSet pending_slots_;
   SlotSet edited_slots_;            // This set includes every user that FindChangedUsers must return.

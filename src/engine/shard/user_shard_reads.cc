@@ -99,6 +99,11 @@ void UserShard::PrefetchSpilledLists(std::span<const Slot> slots, uint64_t round
   lists_.PrefetchSpilledRows(rows);
 }
 
+index::TagView UserShard::GetFilter(Slot slot, uint64_t round) const {
+  if (filters_.IsUnused()) return {};
+  return filters_.GetTag(PastVersion(users_[slot], round).GetVersion().vector_row);
+}
+
 std::string UserShard::ReadVector(const UserView& user) const {
   return {vectors_.ReadRow(user.vector_row).GetData<char>(), vectors_.GetRowBytes()};
 }
@@ -216,8 +221,10 @@ void UserShard::EncodeUsers(std::span<const Slot> slots, uint64_t round, std::st
     VisitVersion(user, round, [&](const UserView& view) {
       if (view.state == UserState::kAbsent) return;
       const NeighborList list = view.list.CopyList();
-      UserEdit{user.id, view.state, ViewBounds(list), ReadVector(view), {}, ViewBytes(list.entries)}.AppendTo(
-          delta);
+      const std::string vector = ReadVector(view);
+      UserEdit edit{user.id, view.state, ViewBounds(list), vector, {}, ViewBytes(list.entries)};
+      if (!GetFilter(view).IsEmpty()) edit.filter = GetFilter(view).GetBytes();
+      edit.AppendTo(delta);
     });
   });
 }

@@ -46,7 +46,7 @@ void UserShard::AbortRound(uint64_t round) {
         restore_version();
         aborted.HasPatch() ? patches_.FreeRow(aborted.patch_row) : lists_.FreeRow(aborted.list_row);
         if (aborted.vector_row != user.vector_row && aborted.vector_row != row_store::kNoRow)
-          vectors_.FreeRow(aborted.vector_row);
+          FreeVectorRow(aborted.vector_row);
       }
     }
   });

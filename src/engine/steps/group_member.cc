@@ -280,8 +280,8 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
     for (const auto& batch : batches) {
       for (size_t row = 0; batch.target == key && row < batch.GetSize(); ++row) {
         if (!region.IsOwned(batch.ids[row])) continue;
-        entries.push_back(
-            index::CreateItemEntry(batch.ids[row], batch.GetVector(row).data(), index::ItemVersion::kStaged));
+        entries.push_back(index::CreateItemEntry(batch.ids[row], batch.GetVector(row).data(),
+                                                 index::ItemVersion::kStaged, batch.GetTag(row)));
       }
     }
     region.GetItems().AppendItems(entries, context.runner);
@@ -337,6 +337,7 @@ void GroupMember::AnswerQueryPage(StepContext& context, std::span<const RowBatch
       if (!is_selected(key)) continue;
       user_ids.push_back(batch.ids[row]);
       queries.push_back({batch.GetVector(row).data(), batch.target.limit, batch.attributes[row]});
+      queries.back().filter = batch.GetTag(row);
       if (const auto found = excluded_ids.find(key); found != excluded_ids.end())
         queries.back().excluded_ids = found->second;
     }
@@ -414,13 +415,17 @@ pb::SearchItemsReply GroupMember::SearchPublishedItems(const pb::SearchItemsRequ
   const size_t query_count = request.queries_size();
   std::vector<std::vector<float>> vectors(query_count);
   std::vector<std::vector<uint64_t>> excluded_ids(query_count);
+  std::vector<index::Tag> filters(query_count);
   std::vector<index::ItemQuery> queries(query_count);
   for (size_t index = 0; index < query_count; ++index) {
     const pb::SearchItemsRequest::Query& query = request.queries(static_cast<int>(index));
     vectors[index] = CopyArray<float>(query.vector());
+    filters[index] = index::Tag(query.filter());
     SortAndDeduplicate(excluded_ids[index] = CopyArray<uint64_t>(query.excluded_ids()));
-    queries[index] = {
-        .vector = vectors[index].data(), .limit = query.limit(), .excluded_ids = excluded_ids[index]};
+    queries[index] = {.vector = vectors[index].data(),
+                      .limit = query.limit(),
+                      .excluded_ids = excluded_ids[index],
+                      .filter = filters[index]};
     if (!query.after().empty()) queries[index].after = LoadValue<Neighbor>(query.after());
     if (!query.bound().empty()) queries[index].bound = LoadValue<Neighbor>(query.bound());
   }

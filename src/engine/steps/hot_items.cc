@@ -42,7 +42,7 @@ void HotItemTest::FindCandidates(RoundChanges& changes) const {
     const std::span task_rows = std::span(rows).subspan(first, end - first);
     ItemRows items;
     items.vectors.reserve(task_rows.size() * context_.space.dimension);
-    for (const auto& [source, row] : task_rows) items.AddRow(source->ids[row], source->GetVector(row));
+    for (const auto& [source, row] : task_rows) items.CopyRow(DropAttributes(*source), row);
     const std::vector<bool> are_hot = TestItems(ViewItems(items));
     for (size_t index = 0; const auto& [source, row] : task_rows)
       source->attributes[row].is_hot = are_hot[index++];
@@ -81,8 +81,10 @@ void HotItemTest::DemoteItems(RoundChanges& changes, int64_t cutoff_time_ms) con
       return written_ids.contains(uint64_t{item.id}) || IsExpired(item.expire_time_ms, cutoff_time_ms);
     });
     Rows<ItemState> items{.vectors = shard.items->ReadVectors(rows)};
-    for (const row_store::RowId row : rows)
+    for (const row_store::RowId row : rows) {
       items.AddRow(shard.items->GetItem(row).id, {}, {shard.items->GetItem(row).expire_time_ms});
+      items.SetLastTag(shard.items->GetLabels(row));
+    }
 
     uint64_t demoted_count = 0;
     const std::vector<bool> are_hot = TestItems(ViewItems(items));

@@ -6,6 +6,15 @@
 namespace snapknn::engine {
 namespace {
 
+// Returns how many rows without tags have the size of `rows`. The coordinator sizes the pages by this count.
+template <typename Attribute>
+size_t CountPlainRows(const Rows<Attribute>& rows) {
+  if (rows.tags.empty()) return rows.GetSize();
+  size_t tag_bytes = 0;
+  for (const index::Tag& tag : rows.tags) tag_bytes += tag.GetBytes().size();
+  return rows.GetSize() + tag_bytes / (sizeof(uint64_t) + rows.GetVector(0).size_bytes());
+}
+
 // Sends rows of one shard to the partitions of one plan. The methods are thread-safe.
 class PartitionSender {
  public:
@@ -78,7 +87,7 @@ class PartitionSender {
       if (rows_by_region[region].empty()) continue;
       const auto selected = SelectRows(rows.GetSpan(), rows_by_region[region]);
       context_.outbox.SendRows<Type>(selected.GetSpan(), owner, {plan_id_, region, page_tag_});
-      if (meter != nullptr) meter->AddDelivery(owner, selected.GetSize());
+      if (meter != nullptr) meter->AddDelivery(owner, CountPlainRows(selected));
     }
   }
 
@@ -94,8 +103,10 @@ class PartitionSender {
 
 Rows<index::ItemVersion> ReadItems(const ItemShard& shard, std::span<const row_store::RowId> rows) {
   Rows<index::ItemVersion> items{.vectors = shard.ReadVectors(rows)};
-  for (const row_store::RowId row : rows)
+  for (const row_store::RowId row : rows) {
     items.AddRow(shard.GetItem(row).id, {}, index::ItemVersion{shard.GetItem(row).version});
+    items.SetLastTag(shard.GetLabels(row));
+  }
   return items;
 }
 
@@ -116,10 +127,10 @@ void SendShardPage(StepContext& context, Shard& shard,
     std::vector<row_store::RowId> hot_rows;
     std::ranges::copy_if(rows, std::back_inserter(hot_rows), is_hot);
     const auto& nodes = request.hot_item_destinations();
-    context.outbox.SendRows<ResidentHotItems>(ReadItems(*shard.items, hot_rows).GetSpan(),
-                                              std::span(nodes.data(), nodes.size()),
+    const Rows<index::ItemVersion> hot_items = ReadItems(*shard.items, hot_rows);
+    context.outbox.SendRows<ResidentHotItems>(hot_items.GetSpan(), std::span(nodes.data(), nodes.size()),
                                               {.shard = static_cast<uint16_t>(request.page_tag())});
-    for (const rpc::NodeId node : nodes) meter.AddDelivery(node, hot_rows.size());
+    for (const rpc::NodeId node : nodes) meter.AddDelivery(node, CountPlainRows(hot_items));
   }
 
   if (!partitions.regions().empty()) {
@@ -174,6 +185,7 @@ std::vector<uint32_t> SendPartitionChanges(StepContext& context, const Shard& sh
       if (items.inserted.attributes[row].is_hot) continue;
       new_items.AddRow(items.inserted.ids[row], items.inserted.GetVector(row),
                        index::ItemVersion::kUnpublished);
+      new_items.SetLastTag(items.inserted.GetTag(row));
     }
     if (!new_items.IsEmpty()) CountProbe("item_change_during_move");
     std::vector<uint32_t> masks(new_items.GetSize(), UINT32_MAX);

@@ -31,8 +31,8 @@ size_t AppendMissingItems(index::VersionedItemIndex& items,
   std::vector<index::NewEntry> entries;
   for (size_t index = 0; const RowBatch<index::ItemVersion>& batch : batches) {
     for (const uint32_t row : missing_rows[index++])
-      entries.push_back(
-          index::CreateItemEntry(batch.ids[row], batch.GetVector(row).data(), batch.attributes[row]));
+      entries.push_back(index::CreateItemEntry(batch.ids[row], batch.GetVector(row).data(),
+                                               batch.attributes[row], batch.GetTag(row)));
   }
   if (!entries.empty()) items.AppendItems(entries, runner);
   return entries.size();
@@ -123,7 +123,7 @@ void RegionPartitions::AppendBalls(std::span<const index::BallSpan> batches, Par
   for (const index::BallSpan& batch : batches) {
     for (const uint64_t id : batch.ids) ++partitions_[GetShard(id)].ball_count;
   }
-  balls_.AppendBalls(batches, runner);
+  balls_.AppendBalls(batches, runner, [&](index::TagView filter) { return items_.IsSelective(filter); });
 }
 
 void RegionPartitions::IndexBalls(ParallelRunner& runner) {
@@ -157,6 +157,11 @@ void RegionPartitions::InsertPage(std::span<const RowBatch<index::ItemVersion>> 
     AppendBalls(batches, runner);
     balls_.IndexPage(upcoming_ratio * ball_count, runner);
   };
+  // A ball with a filter reads the labels of the items.
+  if (std::ranges::any_of(balls, [](const auto& batch) { return !batch.tags.empty(); })) {
+    insert_items();
+    return insert_balls();
+  }
   // Each index has short serial sections, during which the threads work on the other one.
   runner.RunTasks(2, [&](size_t task) { task == 0 ? insert_items() : insert_balls(); });
 }

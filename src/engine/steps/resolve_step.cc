@@ -10,15 +10,19 @@ namespace {
 // A user that stops excluding more items than this in one round is searched, instead of scoring each item.
 constexpr size_t kMaxScoreRequestCount = 256;
 
-// Each request for a score carries a vector. Returns how many of one kind a shard may send in a round.
+// Each request for a score carries a vector.
+size_t GetRequestBytes(const StepContext& context) {
+  return sizeof(uint64_t) + sizeof(float) * context.space.dimension + sizeof(OldEntry);
+}
+
+// Returns how many requests of one kind a shard may send in a round.
 size_t GetRequestBudget(const StepContext& context) {
-  const size_t row_bytes = sizeof(uint64_t) + sizeof(float) * context.space.dimension + sizeof(OldEntry);
-  return 1 + context.buffers.GetBudgetBytes() / row_bytes / context.primaries.size();
+  return 1 + context.buffers.GetBudgetBytes() / GetRequestBytes(context) / context.primaries.size();
 }
 
 struct Operation {
   // The operations of one request on one ID apply in this order.
-  enum class Kind : uint8_t { kPut, kUpdate, kRemove, kExclude };
+  enum class Kind : uint8_t { kPut, kUpdate, kRemove, kSetTag, kExclude };
 
   auto GetSortKey() const { return std::tie(id, position, kind, pair_index); }
 
@@ -27,14 +31,15 @@ struct Operation {
   Kind kind;
   uint32_t pair_index = 0;
   const float* vector = nullptr;
+  index::TagView tag = {};
   int64_t expire_time_ms = 0;
   uint64_t excluded_item_id = 0;
 };
 
 using OperationVisitor = absl::FunctionRef<void(uint64_t id, std::span<const Operation>)>;
 
-// Holds the operations that have arrived for either the users or the items, and the messages that their
-// vectors lie in.
+// Holds the operations that have arrived for either the users or the items, and the messages and the
+// tags that they refer to.
 class OperationTable {
  public:
   explicit OperationTable(StepContext& context) : context_(context) {}
@@ -47,6 +52,7 @@ class OperationTable {
     size_t row_count = 0;
     for (const auto& batch : batches) {
       messages_.push_back(batch.message);
+      tags_.push_back(batch.tag_storage);
       row_count += batch.GetSize();
     }
     const size_t task_count = std::min(context_.runner.GetThreadCount(), row_count / kMinTaskRowCount + 1);
@@ -81,7 +87,8 @@ class OperationTable {
     for (size_t row = 0; row < batch.GetSize(); ++row) {
       CountIterationAndYield();
       const Attribute& attribute = batch.attributes[row];
-      Operation operation{batch.ids[row], attribute.position, kind, 0, batch.GetVector(row).data()};
+      Operation operation{batch.ids[row],   attribute.position, kind, 0, batch.GetVector(row).data(),
+                          batch.GetTag(row)};
       if constexpr (std::is_same_v<Attribute, ItemInsert>)
         operation.expire_time_ms = attribute.expire_time_ms;
       if constexpr (std::is_same_v<Attribute, Exclusion>) {
@@ -95,6 +102,7 @@ class OperationTable {
   StepContext& context_;
   std::vector<OperationsByShard> parts_;  // Each task of TakeOperations fills one part.
   std::vector<SharedBytes> messages_;
+  std::vector<std::shared_ptr<const std::vector<index::Tag>>> tags_;
 };
 
 bool IsSameVector(const StepContext& context, const float* vector, std::span<const float> rows, size_t row) {
@@ -106,7 +114,8 @@ bool IsSameVector(const StepContext& context, const float* vector, std::span<con
 void ResolveItems(StepContext& context, const pb::StepRequest::Resolve& request, Shard& shard,
                   OperationTable& operations, ShardChanges& changes) {
   struct Replacement {
-    const float* vector;
+    const float* vector;  // It is null if only the labels were written.
+    index::TagView labels;
     int64_t expire_time_ms;
   };
   std::vector<Replacement> replacements;
@@ -129,30 +138,37 @@ void ResolveItems(StepContext& context, const pb::StepRequest::Resolve& request,
     const bool was_live = row && !std::ranges::binary_search(expired_ids, id);
     bool is_live = was_live && !IsExpired(expire_time_ms, time_ms);
     const float* vector = nullptr;
+    index::TagView labels = row ? items.GetLabels(*row) : index::TagView();
     for (const Operation& operation : item_operations) {
-      vector = operation.vector;
-      if (operation.kind == Operation::Kind::kUpdate) continue;
+      if (operation.kind != Operation::Kind::kSetTag) vector = operation.vector;
+      if (operation.kind != Operation::Kind::kUpdate) labels = operation.tag;
+      if (operation.kind == Operation::Kind::kUpdate || operation.kind == Operation::Kind::kSetTag) continue;
       expire_time_ms = operation.expire_time_ms;
       is_live = operation.kind == Operation::Kind::kPut && !IsExpired(expire_time_ms, time_ms);
     }
     if (was_live && is_live) {
-      replacements.push_back({vector, expire_time_ms});
+      replacements.push_back({vector, labels, expire_time_ms});
       replaced_rows.push_back(*row);
     } else if (was_live) {
       changes.items.removed_ids.push_back(id);
     } else if (is_live) {
       changes.items.inserted.AddRow(id, {vector, dimension}, {expire_time_ms});
+      changes.items.inserted.SetLastTag(labels);
     }
   });
 
   const std::vector<float> old_vectors = items.ReadVectors(replaced_rows);
   for (size_t index = 0; index < replacements.size(); ++index) {
-    const auto [vector, expire_time_ms] = replacements[index];
+    const auto [new_vector, labels, expire_time_ms] = replacements[index];
+    const float* vector = new_vector != nullptr ? new_vector : &old_vectors[index * dimension];
     const ItemShard::Item& item = items.GetItem(replaced_rows[index]);
-    const bool is_renewed = IsSameVector(context, vector, old_vectors, index);
+    const bool has_same_vector = IsSameVector(context, vector, old_vectors, index);
+    const bool is_renewed = has_same_vector && labels == items.GetLabels(replaced_rows[index]);
+    if (has_same_vector && !is_renewed) CountProbe("item_relabeled");
     ItemChanges& target = is_renewed ? changes.renewed_items : changes.items;
     target.removed_ids.push_back(uint64_t{item.id});
     target.inserted.AddRow(item.id, {vector, dimension}, {expire_time_ms, is_renewed && item.is_hot});
+    target.inserted.SetLastTag(labels);
   }
   if (!changes.renewed_items.removed_ids.empty()) CountProbe("item_renewed");
   pb::Counters counters;
@@ -166,6 +182,7 @@ struct UserChange {
   std::optional<Slot> old_slot;  // This slot is set if the user was present before the round.
   bool is_present;
   const float* vector = nullptr;
+  std::optional<index::TagView> filter = {};  // It is set if it differs from the stored one.
   bool clears_exclusions = false;
   std::vector<uint64_t> excluded_item_ids;
 };
@@ -179,11 +196,19 @@ UserChange ReduceOperations(const UserShard& users, uint64_t id, std::span<const
       change.is_present = true;
       change.vector = operation.vector;
     } else if (operation.kind == Operation::Kind::kRemove) {
-      change = {.id = id, .old_slot = slot, .is_present = false, .clears_exclusions = true};
+      change = {.id = id,
+                .old_slot = slot,
+                .is_present = false,
+                .filter = index::TagView(),
+                .clears_exclusions = true};
+    } else if (change.is_present && operation.kind == Operation::Kind::kSetTag) {
+      change.filter = operation.tag;
     } else if (change.is_present) {
       change.excluded_item_ids.push_back(operation.excluded_item_id);
     }
   }
+  if (!change.is_present || change.filter == (slot ? users.GetFilter(*slot) : index::TagView()))
+    change.filter.reset();
   return change;
 }
 
@@ -205,7 +230,10 @@ void ResolveExclusions(StepContext& context, Shard& shard, std::span<const UserC
     if (dropped_ids.size() > kMaxScoreRequestCount || request_count >= request_budget) {
       users.ResetUser(*change.old_slot, UserState::kPending);
     } else {
-      request_count += dropped_ids.size();
+      // The filter travels once to each node.
+      const size_t filter_bytes = users.GetFilter(*change.old_slot).GetBytes().size() *
+                                  std::min(dropped_ids.size(), context.topology.GetLiveNodes().size());
+      request_count += dropped_ids.size() + filter_bytes / GetRequestBytes(context);
       scored_slots.push_back(*change.old_slot);
       scored_ids.push_back(std::move(dropped_ids));
     }
@@ -214,15 +242,21 @@ void ResolveExclusions(StepContext& context, Shard& shard, std::span<const UserC
   const BallRows balls = shard.ReadBalls(scored_slots);
   PrimarySender<ScoreRequests> sender(context);
   for (size_t row = 0; row < balls.GetSize(); ++row) {
-    for (const uint64_t item_id : scored_ids[row])
-      sender.GetRows(item_id).AddRow(item_id, balls.GetVector(row), balls.ids[row]);
+    for (const uint64_t item_id : scored_ids[row]) {
+      Rows<uint64_t>& requests = sender.GetRows(item_id);
+      requests.AddRow(item_id, balls.GetVector(row), balls.ids[row]);
+      requests.SetLastTag(balls.GetTag(row));
+    }
   }
   sender.SendRows();
 }
 
 void ApplyUserChanges(UserShard& users, std::span<const UserChange> user_changes, uint32_t dimension) {
   const auto apply_change = [&](const UserChange& change) {
-    if (change.vector != nullptr) users.PutUser(change.id, {change.vector, dimension});
+    if (change.vector != nullptr) {
+      users.PutUser(change.id, {change.vector, dimension},
+                    change.filter ? std::optional(change.filter->GetBytes()) : std::nullopt);
+    }
     if (change.old_slot && !change.is_present) users.ResetUser(*change.old_slot, UserState::kAbsent);
   };
   // The reverse table needs the entries of each discarded list, so the reads of those lists overlap.
@@ -246,16 +280,22 @@ void ResolveUsers(StepContext& context, const pb::StepRequest::Resolve& request,
   std::vector<Slot> rewritten_slots;
   operations.VisitIds(shard, [&](uint64_t id, std::span<const Operation> user_operations) {
     const UserChange& change = user_changes.emplace_back(ReduceOperations(users, id, user_operations));
-    if (change.old_slot && change.vector != nullptr) rewritten_slots.push_back(*change.old_slot);
+    if (change.old_slot && (change.vector != nullptr || change.filter))
+      rewritten_slots.push_back(*change.old_slot);
   });
 
-  // A user that is written again with the same vector keeps its list.
+  // A user that is written again with the same vector and filter keeps its list. The old list predicts the
+  // ball only under the same filter.
   const std::vector<float> old_vectors = users.ReadVectors(rewritten_slots);
   std::vector<MovedUser> seeded_users;
   const size_t seed_limit = std::min(request.seed_limit(), 1 + GetRequestBudget(context) / kSeedSampleSize);
   for (size_t rewritten_count = 0; UserChange & change : user_changes) {
-    if (change.vector == nullptr || !change.old_slot) continue;
-    if (IsSameVector(context, change.vector, old_vectors, rewritten_count++)) {
+    if ((change.vector == nullptr && !change.filter) || !change.old_slot) continue;
+    const size_t row = rewritten_count++;
+    if (change.filter) {
+      CountProbe("filter_changed");
+      if (change.vector == nullptr) change.vector = &old_vectors[row * context.space.dimension];
+    } else if (IsSameVector(context, change.vector, old_vectors, row)) {
       change.vector = nullptr;
     } else if (seeded_users.size() < seed_limit) {
       seeded_users.push_back({*change.old_slot, {change.vector, context.space.dimension}});
@@ -270,8 +310,12 @@ void CountChanges(StepContext& context, const Shard& shard, const ShardChanges& 
   const ItemShard& items = *shard.items;
   uint64_t removed_hot_count = 0;
   uint64_t removed_published_count = 0;
+  uint64_t label_bytes = items.GetLabelBytes();
+  for (const index::Tag& labels : changes.items.inserted.tags) label_bytes += labels.GetBytes().size();
   for (const uint64_t id : changes.items.removed_ids) {
-    const ItemState state = items.GetItem(*items.FindLiveRow(id)).GetState();
+    const row_store::RowId row = *items.FindLiveRow(id);
+    label_bytes -= items.GetLabels(row).GetBytes().size();
+    const ItemState state = items.GetItem(row).GetState();
     removed_hot_count += state.is_hot;
     removed_published_count += state.is_published;
   }
@@ -287,6 +331,8 @@ void CountChanges(StepContext& context, const Shard& shard, const ShardChanges& 
   record.set_item_count(items.GetItemCount() + growth);
   record.set_hot_item_count(items.GetHotCount() - removed_hot_count);
   record.set_exclusion_count(shard.exclusions->GetExclusionCount());
+  record.set_label_bytes(label_bytes);
+  record.set_filter_bytes(shard.users->GetFilterBytes());
   record.set_removed_item_count(removed_published_count);
   // Removing an unpublished item cancels an insertion of an earlier round.
   record.set_inserted_item_count(growth + removed_published_count);
@@ -303,9 +349,11 @@ RoundChanges ResolveWrites(StepContext& context, const pb::StepRequest::Resolve&
   item_operations.TakeOperations<ItemInserts>(Operation::Kind::kPut);
   item_operations.TakeOperations<ItemUpdates>(Operation::Kind::kUpdate);
   item_operations.TakeOperations<ItemExpiries>(Operation::Kind::kRemove);
+  item_operations.TakeOperations<ItemRelabels>(Operation::Kind::kSetTag);
   OperationTable user_operations(context);
   user_operations.TakeOperations<UserWrites>(Operation::Kind::kPut);
   user_operations.TakeOperations<UserDeletions>(Operation::Kind::kRemove);
+  user_operations.TakeOperations<FilterWrites>(Operation::Kind::kSetTag);
   user_operations.TakeOperations<Exclusions>(Operation::Kind::kExclude);
 
   RoundChanges round_changes;

@@ -8,7 +8,8 @@ namespace snapknn::engine {
 // What a round changes in one primary shard, apart from the edits that are applied at once.
 struct ShardChanges {
   ItemChanges items;
-  // These items are replaced by the same vector. Their new admission counts, but no list or index changes.
+  // These items are replaced by the same vector and labels. Their new admission counts, but no list or index
+  // changes.
   ItemChanges renewed_items;
   // These entries must leave the lists, because their users have excluded them.
   std::vector<Posting> excluded_entries;

@@ -40,8 +40,9 @@ std::vector<uint32_t> SendToRegions(StepContext& context, const ItemRows& items,
   return masks;
 }
 
-// Scores each requested item that is live and that the round does not replace, against the request's vector.
-// send_reply(sender, the request's attribute, the item's key) answers the user's primary.
+// Scores each requested item that is live, passes the request's filter and is not replaced in the round,
+// against the request's vector. send_reply(sender, the request's attribute, the item's key) answers the
+// user's primary.
 template <typename Request, typename Reply>
 void AnswerRequests(StepContext& context, BatchPage<Request>& page, const RoundChanges& changes,
                     std::string_view probe, const auto& send_reply) {
@@ -51,12 +52,13 @@ void AnswerRequests(StepContext& context, BatchPage<Request>& page, const RoundC
     uint64_t item_id;
     const float* vector;
     typename Request::Attribute attribute;
+    index::TagView filter;
   };
   std::vector<std::vector<RequestRow>> requests_by_shard(context.topology.GetShardCount());
   for (const auto& batch : batches) {
     for (size_t row = 0; row < batch.GetSize(); ++row) {
       requests_by_shard[context.topology.GetShard(batch.ids[row])].push_back(
-          {batch.ids[row], batch.GetVector(row).data(), batch.attributes[row]});
+          {batch.ids[row], batch.GetVector(row).data(), batch.attributes[row], batch.GetTag(row)});
     }
   }
 
@@ -70,13 +72,17 @@ void AnswerRequests(StepContext& context, BatchPage<Request>& page, const RoundC
       CountIterationAndYield();
       const std::optional<row_store::RowId> row = shard.items->FindLiveRow(request.item_id);
       if (!row || removed.contains(request.item_id)) continue;
+      if (!request.filter.AcceptsLabels(shard.items->GetLabels(*row))) {
+        CountProbe("dropped_exclusion_fails_filter");
+        continue;
+      }
       requests[rows.size()] = request;
       rows.push_back(*row);
     }
     const std::vector<float> vectors = shard.items->ReadVectors(rows);
     PrimarySender<Reply> sender(context);
     for (size_t index = 0; index < rows.size(); ++index) {
-      const auto& [item_id, vector, attribute] = requests[index];
+      const auto& [item_id, vector, attribute, filter] = requests[index];
       const double distance =
           ComputeDistance(context.space, vector, &vectors[index * context.space.dimension]);
       send_reply(sender, attribute, Neighbor{distance, item_id});
@@ -98,7 +104,7 @@ void RouteChanges(StepContext& context, RoundChanges& changes, const pb::JoinMod
     shard_changes.item_region_masks.resize(inserted.GetSize());
     for (size_t row = 0; row < inserted.GetSize(); ++row) {
       if (inserted.attributes[row].is_hot) {
-        hot_items.AddRow(inserted.ids[row], inserted.GetVector(row));
+        hot_items.CopyRow(DropAttributes(inserted), row);
       } else {
         ordinary_rows.emplace_back(&shard_changes, row);
       }
@@ -113,8 +119,7 @@ void RouteChanges(StepContext& context, RoundChanges& changes, const pb::JoinMod
     const std::span rows = std::span(ordinary_rows).subspan(first, end - first);
     ItemRows items;
     items.vectors.reserve(rows.size() * context.space.dimension);
-    for (const auto& [source, row] : rows)
-      items.AddRow(source->items.inserted.ids[row], source->items.inserted.GetVector(row));
+    for (const auto& [source, row] : rows) items.CopyRow(DropAttributes(source->items.inserted), row);
     const std::vector<uint32_t> masks = SendToRegions<NewItems>(context, items, mode.is_full_recompute());
     for (auto mask = masks.begin(); const auto& [source, row] : rows)
       source->item_region_masks[row] = *mask++;

@@ -56,7 +56,7 @@ void MergeRuns(std::span<const std::span<const Neighbor>> runs, size_t target_le
   }
 }
 
-// The users of a batch that have one vector.
+// The users of a batch that have one vector and one filter.
 struct VectorGroup {
   // Returns whether one longer search costs less than a search for each user.
   bool IsSharedBy(size_t exclusion_count, size_t target_length) const {
@@ -140,7 +140,7 @@ void SearchBatch::CreateQueries(StepContext& context) {
   for (const std::vector<Slot>& slots : slots_) slot_count += slots.size();
   queries_.vectors.reserve(slot_count * dimension);
   rows_by_id_.reserve(slot_count);
-  absl::flat_hash_map<std::string_view, size_t> group_indices(slot_count);
+  absl::flat_hash_map<std::pair<std::string_view, index::TagView>, size_t> group_indices(slot_count);
   std::vector<VectorGroup> groups(slot_count);
   const auto get_vector = [&](size_t index, size_t rank) {
     return std::span(vectors[index]).subspan(rank * dimension, dimension);
@@ -148,8 +148,9 @@ void SearchBatch::CreateQueries(StepContext& context) {
   std::vector<VectorGroup*> user_groups;
   for (size_t index = 0; index < slots_.size(); ++index) {
     for (size_t rank = 0; rank < slots_[index].size(); ++rank) {
-      const size_t group =
-          group_indices.emplace(ViewBytes(get_vector(index, rank)), group_indices.size()).first->second;
+      const std::pair key(ViewBytes(get_vector(index, rank)),
+                          context.primaries[index]->users->GetFilter(slots_[index][rank]));
+      const size_t group = group_indices.emplace(key, group_indices.size()).first->second;
       ++user_groups.emplace_back(&groups[group])->user_count;
     }
   }
@@ -166,6 +167,7 @@ void SearchBatch::CreateQueries(StepContext& context) {
       slot_rows_[index].push_back(row);
       if (row == queries_.GetSize()) {
         queries_.AddRow(id, get_vector(index, rank), kUnbounded);
+        queries_.SetLastTag(shard.users->GetFilter(slots_[index][rank]));
         rows_by_id_.emplace(id, row);
         excluded_ids_.push_back(is_shared ? std::vector<uint64_t>() : shard.exclusions->ReadSortedIds(id));
         extra_lengths_.push_back(0);
@@ -309,7 +311,8 @@ void SearchBatch::StoreLists(StepContext& context, const index::VersionedItemInd
     hot_queries.push_back({.vector = queries_.GetVector(row).data(),
                            .limit = context.policy.target_length + GetLength(context, row),
                            .bound = queries_.attributes[row],
-                           .excluded_ids = excluded_ids_[row]});
+                           .excluded_ids = excluded_ids_[row],
+                           .filter = queries_.GetTag(row)});
   }
   std::vector<std::vector<Neighbor>> hot_hits;
   for (std::span queries(hot_queries); !queries.empty();) {

@@ -10,8 +10,8 @@ uint16_t GetHomeLimit(uint32_t target_length, size_t member_count);
 
 // A query is searched first in its home region, which gives a bound, and then only in the other regions that
 // the bound crosses. No pair is scanned twice. A query that has a seed goes to all regions that the seed
-// crosses at once. Users with one vector share one query, which ignores their exclusions and fetches that
-// many more items instead.
+// crosses at once. Users with one vector and filter share one query, which ignores their exclusions and
+// fetches that many more items instead.
 //
 // The search of a ready user verifies its list. The list keeps its bounds, so a correct one is not edited.
 class SearchBatch {

@@ -27,7 +27,7 @@ std::vector<uint32_t> VisitHintedRows(const RegionHints& hints, uint64_t plan_id
 }
 
 void AddItem(RowDigest& digest, const ItemShard::Item& item) {
-  digest.AddItem(item.id, static_cast<index::ViewSet>(item.version), item.vector_checksum);
+  digest.AddItem(item.id, static_cast<index::ViewSet>(item.version), item.checksum);
 }
 
 }  // namespace

@@ -185,7 +185,8 @@ void ShardMerger::SearchHotItems(HotSearch search_items, std::span<const Slot> s
     queries.push_back({.vector = &vectors[index * context_.space.dimension],
                        .limit = limit,
                        .bound = is_repair ? list.GetBall() : std::min(list.GetBall(), list.GetHotBound()),
-                       .excluded_ids = excluded_ids[index]});
+                       .excluded_ids = excluded_ids[index],
+                       .filter = users_.GetFilter(slots[index])});
   };
   users_.VisitSlots(slots, add_query, kListBoundsBytes);
   const std::vector<std::vector<Neighbor>> hits = context_.CountPairs(search_items(queries)).hits;

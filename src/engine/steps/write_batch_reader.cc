@@ -67,7 +67,7 @@ std::vector<WriteBatchReader::RequestFields> WriteBatchReader::ListRequests() {
 }
 
 std::string WriteBatchReader::ReadRange(Range range) {
-  constexpr size_t kMaxCachedPartCount = 3;
+  constexpr size_t kMaxCachedPartCount = 5;
   std::string bytes;
   bytes.reserve(range.size);
   size_t index = std::ranges::upper_bound(end_offsets_, range.offset) - end_offsets_.begin();

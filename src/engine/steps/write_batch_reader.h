@@ -30,7 +30,7 @@ class WriteBatchReader {
  private:
   WriteBatchParts parts_;
   std::vector<size_t> end_offsets_;
-  // The parts that were read last. A row has up to three columns, which may lie in different parts.
+  // The parts that were read last. A row has up to five columns, which may lie in different parts.
   std::vector<std::pair<size_t, SharedBytes>> cached_parts_;
 };
 

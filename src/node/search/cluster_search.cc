@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "node/search/search_executor.h"
 #include "node/search/search_query.h"
+#include "protocol/labels.h"
 
 namespace snapknn::node {
 namespace {
@@ -104,6 +105,7 @@ SearchQuery::Message CreateMessage(const ClusterSearchContext& context, const Se
   query.set_vector(subject.vector());
   query.set_limit(request.GetCount(config.k));
   query.set_excluded_ids(subject.excluded_ids());
+  query.set_filter(CombineFilters(subject.filter(), request.filter));
   if (!OmitsRequestExclusions(context, request)) *query.mutable_excluded_ids() += request.excluded_ids;
   if (request.subject == SearchRequest::Subject::kItem)
     AppendValue(*query.mutable_excluded_ids(), request.subject_id);
@@ -166,10 +168,11 @@ Task<> SearchNode(const ClusterSearchContext& context, SearchQuery::Pass pass, r
 Task<std::vector<SearchQuery>> RunQueries(const ClusterSearchContext& context,
                                           std::vector<SearchQuery::Message> messages) {
   if (messages.empty()) co_return std::vector<SearchQuery>();
-  // Each call in flight holds two copies of its exclusions.
+  // Each call in flight holds two copies of its exclusions and filters.
   constexpr size_t kMaxInFlightExclusionBytes = 2 << 20;
   size_t exclusion_bytes = 1;
-  for (const SearchQuery::Message& message : messages) exclusion_bytes += message.excluded_ids().size();
+  for (const SearchQuery::Message& message : messages)
+    exclusion_bytes += message.excluded_ids().size() + message.filter().size();
   const size_t concurrency = std::max<size_t>(1, kMaxInFlightExclusionBytes / exclusion_bytes);
   std::vector<SearchQuery> queries = co_await CreateQueries(context, std::move(messages));
   const std::vector<rpc::NodeId>& nodes = context.topology->GetLiveNodes();
@@ -274,8 +277,9 @@ Task<> SearchCluster(ClusterSearchContext context, std::span<const SearchRequest
     if (subject.vector().empty()) continue;
     searches.push_back({index, OmitsRequestExclusions(context, requests[index]), subject.omits_exclusions()});
     // The pages of a filtered search replace its exclusions.
-    exclusion_bytes.push_back(subject.omits_exclusions() ? max_exclusion_bytes
-                                                         : subject.excluded_ids().size());
+    exclusion_bytes.push_back(subject.filter().size() + (subject.omits_exclusions()
+                                                             ? max_exclusion_bytes
+                                                             : subject.excluded_ids().size()));
     messages.push_back(CreateMessage(context, requests[index], subject));
   }
 

@@ -8,7 +8,9 @@ namespace {
 
 // Returns the query's time, relative to that of a query with few results and exclusions.
 double EstimateQueryCost(const pb::SearchItemsRequest::Query& query) {
-  return 1 + (query.limit() + static_cast<double>(query.excluded_ids().size()) / sizeof(uint64_t)) / 128;
+  return 1 + (query.limit() +
+              static_cast<double>(query.excluded_ids().size() + query.filter().size()) / sizeof(uint64_t)) /
+                 128;
 }
 
 bool IsSameView(const pb::SearchView& left, const pb::SearchView& right) {

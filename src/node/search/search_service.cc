@@ -34,7 +34,7 @@ std::optional<Error> SearchService::ValidateRequest(const SearchRequest& request
 // it.
 size_t SearchService::EstimateTransferBytes(const SearchRequest& request) const {
   const size_t bytes_per_node = config_.space.dimension * sizeof(float) + request.excluded_ids.size() +
-                                request.GetCount(config_.k) * sizeof(Neighbor);
+                                request.filter.size() + request.GetCount(config_.k) * sizeof(Neighbor);
   const bool is_user = request.subject == SearchRequest::Subject::kUser;
   return cluster_.CountLiveNodes() * bytes_per_node +
          (is_user ? config_.exclusion_limit * sizeof(uint64_t) : 0);
