@@ -128,6 +128,8 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
+      # A node hands over its work for up to its --stop-timeout, and then needs a few seconds.
+      terminationGracePeriodSeconds: 330
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

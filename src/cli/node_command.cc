@@ -44,6 +44,7 @@ struct NodeFlags {
   std::string tls_directory;
   std::string credentials_file;
   bool is_insecure = false;
+  std::chrono::milliseconds stop_timeout = 5min;
   double refit_turnover = IndexTuning().max_turnover;
   ClusterConfig config;
 };
@@ -171,9 +172,13 @@ void RunNode(const NodeFlags& flags) {
   });
 
   boost::asio::signal_set signals(context, SIGTERM, SIGINT);
-  signals.async_wait([&](boost::system::error_code, int) {
+  std::stop_source evacuation_stop;
+  signals.async_wait([&](boost::system::error_code, int signal_number) {
+    if (signal_number == SIGINT) evacuation_stop.request_stop();
+    signals.async_wait([&](boost::system::error_code, int) { evacuation_stop.request_stop(); });
     SpawnTask(runtime, [&]() -> Task<> {
       spdlog::info("shutting down");
+      co_await node->EvacuateNode(flags.stop_timeout, evacuation_stop.get_token());
       co_await node->StopGracefully();
       co_await SleepFor(runtime, 20ms);  // The last replies leave the process.
       ExitProcess(0);
@@ -220,6 +225,8 @@ void AddNodeCommand(CLI::App& app) {
       ->type_name("FILE");
   command->add_flag("--insecure", flags->is_insecure,
                     "Allow listeners beyond loopback without TLS and passwords");
+  AddDurationFlag(*command, "--stop-timeout", flags->stop_timeout,
+                  "Longest handover of the node's work after SIGTERM; 0: none");
   // Only benchmarks need this flag (docs/benchmarks.md), so the help omits it.
   command->add_option("--refit-turnover", flags->refit_turnover)->check(CLI::PositiveNumber)->group("");
   AddConfigFlags(*command, flags->config);

@@ -307,6 +307,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   reply.set_monotonic_time_ns(term_.GetTime().count());
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);
   if (recovery_.IsBlockedBySegments()) reply.set_missing_data(repair_.DescribeUnavailableSegments());
+  if (record.is_stopping) reply.set_evacuation_refusal(recovery_.DescribeEvacuationRefusal());
   recovery_.AddPlacement(request, reply);
   repair_.AddGarbage(request, reply);
   return reply;

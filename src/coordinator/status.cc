@@ -149,6 +149,7 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
     entry.set_primary_shard_count(shard_counts[node]);
     entry.set_state(is_running ? GetNodeState(record.member, placed) : "down");
     if (entry.state() == "live" && state_.topology->AwaitsPartitions(node)) entry.set_state("joining");
+    if (is_running && record.is_stopping) entry.set_state("stopping");
     if (!is_running) {
       down_nodes.push_back(node);
       continue;

@@ -163,6 +163,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   segments_.SetFullNodes({reply.full_nodes().begin(), reply.full_nodes().end()},
                          {reply.reserved_nodes().begin(), reply.reserved_nodes().end()});
   is_excluded_ = reply.is_excluded();
+  evacuation_refusal_ = reply.evacuation_refusal();
   accepted_heartbeat_time_ = send_time;
   heartbeat_.set_is_restoring_copies(reply.is_restoring_copies());
   has_held_share_ |= reply.holds_share();
@@ -171,7 +172,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   interval_ = std::chrono::milliseconds(reply.interval_ms());
   if (coordinator_.incarnation == coordinator_incarnation)
     coordinator_clock_reading_.emplace(reply.monotonic_time_ns(), runtime_.GetMonotonicTime());
-  if (reply.lease_ms() > 0 && !heartbeat_.is_leaving())
+  if (reply.lease_ms() > 0 && !IsStopping())
     lease_end_ = send_time + std::chrono::milliseconds(reply.lease_ms());
   garbage_collector_.HandleReply(heartbeat, reply);
   if (!reply.has_placement()) co_return;

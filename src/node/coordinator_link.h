@@ -21,6 +21,14 @@ class CoordinatorLink {
   Task<> RunHeartbeats();
   // Gives up the lease and asks the coordinator to continue without this node.
   Task<> LeaveCluster();
+  // Gives up the lease for good, so that no snapshot waits for its end, and asks to be evacuated.
+  void AnnounceStop() {
+    heartbeat_.set_is_stopping(true);
+    lease_end_ = Duration::min();
+  }
+  bool IsStopping() const { return heartbeat_.is_stopping() || heartbeat_.is_leaving(); }
+  // Returns why the last reply refused that, or an empty string.
+  const std::string& GetEvacuationRefusal() const { return evacuation_refusal_; }
 
   const net::Destination& GetCoordinator() const { return coordinator_; }
   // Cancels the calls to any other process, and sends a heartbeat at once.
@@ -149,6 +157,7 @@ class CoordinatorLink {
   std::string heartbeat_failure_ = "no coordinator is known yet";
   std::string election_failure_;
   std::string missing_data_;
+  std::string evacuation_refusal_;
   Duration last_reply_time_;
   Duration accepted_heartbeat_time_ = Duration::min();
   Duration interval_;

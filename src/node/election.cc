@@ -67,7 +67,7 @@ Task<> Election::RunElections() {
   Runtime& runtime = dependencies_.runtime;
   const Duration period =
       dependencies_.config.failure_timeout / (dependencies_.config.node_count > 128 ? 5 : 30);
-  while (!is_stopped_) {
+  while (true) {
     co_await link_.GetChangeSignal().WaitUntil([&] { return link_.IsCoordinatorSuspected(); });
     is_nominated_ = false;
     const std::optional<Error> error = co_await CatchError(WatchHead());
@@ -218,11 +218,15 @@ Task<> Election::HandOverWhenDrained() {
   co_await coordinator->HandOverTerm();
 }
 
-Task<> Election::LeaveCluster() {
+Task<bool> Election::GiveUpRole() {
   is_stopped_ = true;
   const std::shared_ptr<coordinator::Coordinator> coordinator = coordinator_;
-  if (coordinator && !co_await coordinator->HandOverTerm()) co_return;
-  co_await link_.LeaveCluster();
+  if (!coordinator) co_return true;
+  co_return co_await coordinator->HandOverTerm();
+}
+
+Task<> Election::LeaveCluster() {
+  if (co_await GiveUpRole()) co_await link_.LeaveCluster();
 }
 
 }  // namespace snapknn::node

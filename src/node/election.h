@@ -13,8 +13,11 @@ class Election {
   Election(coordinator::CoordinatorDependencies dependencies, CoordinatorLink& link,
            DataDirectory& directory);
 
-  // Returns after LeaveCluster. Throws Error(kInvalid) if this node can never work with the metadata.
+  // Never returns. Throws Error(kInvalid) if this node can never work with the metadata.
   Task<> RunElections();
+  // Stops running for election, and hands over the coordinator's role if this node has it. Returns false if
+  // it then knows of no successor.
+  Task<bool> GiveUpRole();
   // Leaves the cluster, so that the process can exit without a failure timeout. Returns within a few seconds.
   Task<> LeaveCluster();
 

@@ -5,6 +5,7 @@
 #include "engine/history/shard_exporter.h"
 #include "engine/shard/change_encoder.h"
 #include "node/election.h"
+#include "node/evacuation.h"
 #include "node/lookup/lookup_service.h"
 #include "node/metadata_monitor.h"
 #include "node/readiness_checker.h"
@@ -230,6 +231,11 @@ class ClusterNode : public Node {
         link_.CallWithFence<pb::Empty>(rpc::Method::kAdminister, request, now, failure_timeout_));
   }
 
+  Task<> EvacuateNode(Duration timeout, std::stop_token stop) override {
+    readiness_.RecordShutdown();
+    return evacuation_.EvacuateNode(timeout, std::move(stop));
+  }
+
   Task<> StopGracefully() override {
     readiness_.RecordShutdown();
     co_await writes_.DrainWrites(failure_timeout_);
@@ -349,6 +355,7 @@ class ClusterNode : public Node {
       {runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning, revision_file_},
       link_,
       directory_};
+  Evacuation evacuation_{runtime_, rpc_, engine_, link_, election_, failure_timeout_};
   WriteBatcher writes_{runtime_, options_.config, segments_, engine_, link_};
   ListFetcher fetcher_{runtime_,   environment_.transport, rpc_,           engine_, link_,
                        row_cache_, options_.config,        options_.tuning};

@@ -34,6 +34,10 @@ struct NodeEnvironment {
 
 class Node : public Service {
  public:
+  // Has the cluster move this node's role, shards and partitions to other nodes, so that the stop delays no
+  // snapshot. The node keeps serving. Returns early after `timeout` or `stop`, or if the nodes that are not
+  // stopping cannot take over. StopGracefully must follow.
+  virtual Task<> EvacuateNode(Duration timeout, std::stop_token stop) = 0;
   // Refuses new writes, completes the accepted ones and leaves the cluster, so that the process can exit
   // without a failure timeout. Returns within a few seconds.
   virtual Task<> StopGracefully() = 0;

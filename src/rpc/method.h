@@ -42,6 +42,7 @@ enum class Method : uint8_t {
   kReadBackgroundSegment = 41,   // Like kReadSegment, but yields to it
   kCompactShard = 42,            // CompactShardRequest -> RewrittenSegments
   kWriteDeltaRun = 47,           // DeltaRunRequest -> RewrittenSegments
+  kCheckRunning = 65,            // Empty -> Empty, or kTryAgain from a node that is stopping
 };
 
 }  // namespace snapknn::rpc

@@ -109,7 +109,8 @@ std::vector<rpc::NodeId> SegmentClient::ListCandidates() {
   std::vector<rpc::NodeId> nodes = OrderCopyCandidates(ring_, full_nodes_, runtime_.GetRandom());
   std::erase_if(avoid_until_, [&](const auto& entry) { return entry.second < runtime_.GetMonotonicTime(); });
   std::ranges::stable_partition(nodes, [&](rpc::NodeId node) {
-    return !avoid_until_.contains(node) && !topology_->GetMember(node).is_draining();
+    const pb::Member& member = topology_->GetMember(node);
+    return !avoid_until_.contains(node) && !member.is_draining() && !member.is_evacuating();
   });
   return nodes;
 }

@@ -40,10 +40,28 @@ def inject_kill(
         change_disk(host)
 
 
-def inject_termination(_: Testbed, targets: list[Host]) -> Injection:
-    send_signal(targets, signal.SIGTERM)
+def inject_termination(testbed: Testbed, targets: list[Host]) -> Injection:
+    """A node leaves at once, without a handover of its shards."""
+    for host in targets:
+        host.send_signal(signal.SIGINT if host in testbed.nodes else signal.SIGTERM)
     yield
     for host in targets:
+        host.kill(signal.SIGCONT)
+
+
+def inject_evacuation(testbed: Testbed, targets: list[Host], kills_second: bool = False) -> Injection:
+    """The targets get SIGTERM. With `kills_second`, the second is killed during the handover instead."""
+    counts = {host: host.count_log_matches("handing over this node's shards") for host in targets}
+    send_signal(stopped := targets[:1] if kills_second else targets, signal.SIGTERM)
+    for host in stopped:
+        wait_until(
+            lambda host=host: host.count_log_matches("handing over this node's shards") > counts[host],
+            f"{host} starts its handover",
+        )
+    if kills_second:
+        targets[1].kill()
+    yield
+    for host in stopped:
         host.kill(signal.SIGCONT)
 
 
@@ -309,7 +327,7 @@ def inject_drain(testbed: Testbed, targets: list[Host]) -> Injection:
 def inject_domain_change(testbed: Testbed, targets: list[Host]) -> Injection:
     """Moves the targets into DOMAIN_COUNT failure domains by a rolling restart, for good."""
     for host in targets:
-        host.kill(signal.SIGTERM)
+        host.kill(signal.SIGINT)
         domain = f"domain{testbed.nodes.index(host) % DOMAIN_COUNT}"
         host.flags[host.flags.index("--failure-domain") + 1] = domain
         host.start()
@@ -335,6 +353,8 @@ FAULTS = {
     "kill": Fault(inject_kill),
     "quick_restart": Fault(inject_kill, requires_progress=False, duration_s=0),
     "terminate": Fault(inject_termination, may_end_process=True),
+    "evacuate": Fault(inject_evacuation, may_end_process=True),
+    "evacuate_beside_kill": Fault(partial(inject_evacuation, kills_second=True), may_end_process=True),
     "pause": Fault(inject_pause),
     "pause_with_request": Fault(inject_pause_with_request),
     "short_pause": Fault(inject_pause, requires_progress=False, duration_s=FAILURE_TIMEOUT_S),

@@ -9,6 +9,7 @@ _MIXED_SCENARIOS = {
         "quick_restart:node@rebuild",
         "terminate:coordinator",
     ],
+    "ci_evacuate": ["evacuate:coordinator+node", "evacuate_beside_kill:node+coordinator"],
     "ci_pause": [
         "pause:coordinator@prepare",
         "pause:node+leader@search",
@@ -63,6 +64,11 @@ def _build_matrix() -> dict[str, list[str]]:
     }
     stops = ("kill", "quick_restart", "terminate", "pause", "short_pause", "power_loss")
     matrix |= _combine(stops, _SINGLE_TARGETS + _PAIRS + _MAJORITIES)
+    matrix |= _combine(("evacuate",), ("coordinator", "node", *_PAIRS[:2], "coordinator+node+node", "nodes"))
+    matrix |= _combine(
+        ("evacuate_beside_kill",), ("node+node", "node+coordinator", "coordinator+node", "node+leader")
+    )
+    matrix["evacuate_by_phase"] = [f"evacuate:node@{phase}" for phase in PHASES]
     matrix |= _combine((*_PARTITIONS, "packet_loss"), _SINGLE_TARGETS + _PAIRS + _MAJORITIES[:-1])
     matrix |= _combine((*_LOST_DISKS, "slow_process"), _SINGLE_TARGETS + _PAIRS)
     matrix |= _combine(("full_disk",), _SINGLE_TARGETS + _PAIRS + _MAJORITIES)

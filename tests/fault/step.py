@@ -85,8 +85,8 @@ def hold_phase(testbed: Testbed, phase: str, coordinator: Host, hosts: list[Host
         return status and status["phase"]
 
     def restart_node() -> None:
-        # A node that crashes in quarantine causes no recovery. SIGTERM ends the quarantine.
-        restarted.kill(signal.SIGTERM if testbed.count_crashes(restarted) else signal.SIGKILL)
+        # A node that crashes in quarantine causes no recovery. SIGINT ends the quarantine.
+        restarted.kill(signal.SIGINT if testbed.count_crashes(restarted) else signal.SIGKILL)
         restarted.start()
 
     interrupts_recovery = phase == "rebuild"

@@ -53,7 +53,7 @@ def start_hosts(bed):
 
 
 def restart_host(host):
-    host.kill(signal.SIGTERM)
+    host.kill(signal.SIGINT)
     host.start()
 
 

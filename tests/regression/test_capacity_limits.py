@@ -121,7 +121,7 @@ def test_new_coordinator_refuses_a_drain_of_a_full_cluster(start_cluster):
     wait_until(is_write_refused, "the cluster is full")
     index = nodes.index(find_coordinator(cluster))
     client = cluster.connect(index + 1)
-    nodes[index].send_signal(signal.SIGTERM)
+    nodes[index].send_signal(signal.SIGINT)
     for _ in range(150):
         (reply,) = client.execute_pipeline([["KNN.ADMIN", "DRAIN", nodes[index - 1].name]])
         assert reply != b"OK"

@@ -120,7 +120,7 @@ def test_member_rejoins_beside_one_that_cannot(tmp_path):
 def test_newest_metadata_is_accepted_after_a_rollback(tmp_path):
     start_hosts(bed := create_testbed(tmp_path, member_count=1))
     (member,), stopped_node = bed.members, bed.nodes[-1]
-    stopped_node.kill(signal.SIGTERM)
+    stopped_node.kill(signal.SIGINT)
     member.kill(signal.SIGTERM)
     copy_directory(member.data_directory, tmp_path / "old")
     member.start()

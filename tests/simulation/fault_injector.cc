@@ -238,12 +238,7 @@ Task<> FaultInjector::StopProcess(size_t machine, Fault fault, std::optional<Dur
   if (!cluster_.IsRunning(machine) || !stopped_machines_.insert(machine).second) co_return;
   CountProbe(fmt::format("fault.{}", GetFaultName(fault)));
   Disk& disk = cluster_.GetDisk(machine);
-  if (fault == Fault::kGracefulStop) {
-    co_await cluster_.CallNode<bool>(machine, [](node::Node& node) -> Task<bool> {
-      co_await node.StopGracefully();
-      co_return true;
-    });
-  }
+  if (fault == Fault::kGracefulStop) co_await StopGracefully(machine);
   if (fault == Fault::kPause) {
     spdlog::info("pausing {}", GetNodeName(machine));
     cluster_.SetPaused(machine, true);
@@ -262,6 +257,29 @@ Task<> FaultInjector::StopProcess(size_t machine, Fault fault, std::optional<Dur
   cluster_.StartProcess(machine);
   if (damaged_machines_.contains(machine)) last_damage_time_ = cluster_.GetScheduler().GetTime();
   stopped_machines_.erase(machine);
+}
+
+// The evacuation may be skipped or time out. Another fault may overlap it, or a kill may follow it at once.
+Task<> FaultInjector::StopGracefully(size_t machine) {
+  const Duration timeout = random_.DrawOneOf<Duration>({0s, 0s, random_.DrawDuration(1ms, 1s), 20s, 20s});
+  const bool is_killed = timeout > 0s && timeout <= 1s && random_.DrawBool();
+  if (timeout == 0s) CountProbe("fault.stop_without_evacuation");
+  if (timeout > 0s && random_.DrawBool() && !tasks_.IsStopping()) {
+    tasks_.StartTask([this, machine]() -> Task<> {
+      co_await tasks_.SleepUnlessStopping(random_.DrawDuration(1ms, random_.DrawOneOf<Duration>({20ms, 1s})));
+      if (tasks_.IsStopping() || !cluster_.IsRunning(machine)) co_return;
+      CountProbe("fault.during_evacuation");
+      const Fault fault =
+          random_.DrawOneOf({Fault::kGracefulStop, Fault::kKill, random_.DrawElement(scenario_.faults)});
+      co_await InjectFault(fault, DrawTarget());
+    });
+  }
+  const auto stop_node = [timeout, is_killed](node::Node& node) -> Task<bool> {
+    co_await node.EvacuateNode(timeout, {});
+    if (!is_killed) co_await node.StopGracefully();
+    co_return true;
+  };
+  co_await cluster_.CallNode<bool>(machine, stop_node, timeout + kClientTimeout);
 }
 
 Task<> FaultInjector::CutPowerEverywhere() {

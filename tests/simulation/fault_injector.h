@@ -34,6 +34,7 @@ class FaultInjector {
 
   // Without a `duration`, the process stays down for a random one.
   Task<> StopProcess(size_t machine, Fault fault, std::optional<Duration> duration = std::nullopt);
+  Task<> StopGracefully(size_t machine);
   Task<> CutPowerEverywhere();
   Task<> StartOnForeignDirectory(size_t machine);
   Task<> StartOnEmptyDirectories();

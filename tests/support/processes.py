@@ -20,9 +20,9 @@ def find_coordinator(cluster: Cluster) -> Process:
 
 
 def stop_process(process: Process) -> list[str]:
-    """Returns the command line for start_process."""
+    """Stops the process without a handover of its shards. Returns the command line for start_process."""
     command = psutil.Process(process.pid).cmdline()
-    os.kill(process.pid, signal.SIGTERM)
+    os.kill(process.pid, signal.SIGINT)
     wait_until(lambda: not process.is_running(), f"{process.name} exits")
     return command
 

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import re
+import signal
 import ssl
 import subprocess
 import threading
@@ -88,8 +89,9 @@ class Deployment:
         self.processes[pod.name] = subprocess.Popen([BINARY, *arguments])
 
     def stop_pod(self, pod):
+        """A node skips its handover, so that only the readiness probes protect the lookups."""
         if process := self.processes.pop(pod.name, None):
-            process.terminate()
+            process.send_signal(signal.SIGINT)
             process.wait()
 
     def start_all_pods(self):
@@ -125,6 +127,15 @@ def test_every_pod_becomes_ready_again_after_all_have_stopped(deployment):
     deployment.stop_all_pods()
     deployment.start_all_pods()
     assert deployment.passes_probe(deployment.pods[-1], "livenessProbe")
+
+
+def test_grace_periods_outlast_the_default_stop_timeout():
+    (minutes,) = re.findall(r"--stop-timeout DURATION\W+(\d+)m", run_snapknn("node", "--help").stdout)
+    assert f'stop-timeout = "{minutes}m"' in (REPOSITORY_DIRECTORY / "deploy/node.toml").read_text()
+    unit = (REPOSITORY_DIRECTORY / "deploy/snapknn-node.service").read_text()
+    (unit_timeout_s,) = re.findall(r"^TimeoutStopSec=(\d+)$", unit, re.MULTILINE)
+    pod_timeout_s = STATEFUL_SETS["snapknn-node"]["template"]["spec"]["terminationGracePeriodSeconds"]
+    assert min(int(unit_timeout_s), pod_timeout_s) >= 60 * int(minutes) + 30
 
 
 def test_rolling_update_of_the_nodes_fails_no_lookup(deployment):

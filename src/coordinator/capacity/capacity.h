@@ -46,6 +46,10 @@ class Capacity {
   // Error(kTryAgain) if that is not known yet. `absent_usages` has the last usage of nodes that are not live.
   void RequireHeadroomForDrain(std::string_view name, const Backlog& backlog,
                                const UsagesByName& absent_usages = {}) const;
+  // Returns whether the cluster would not be full if the nodes had `assumed_usages`. Null means down.
+  bool HasHeadroomWith(const UsagesByName& assumed_usages) const {
+    return !EnsureUsage() || DescribeShortage(SumResources("", assumed_usages), {}).empty();
+  }
   // Throws Error(kInvalid) if `name` is a new node whose even share of the rows exceeds its memory, and whose
   // limit is below that of the others.
   void RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const;

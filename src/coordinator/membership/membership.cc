@@ -124,7 +124,8 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   // An inherited record has the domain that is in effect, which may differ (domain_policy.h).
   record.member.set_failure_domain(request.member().failure_domain());
   record.is_leaving |= request.is_leaving();
-  if (record.is_leaving) leases_.ReleaseLease(record.member.incarnation());
+  record.is_stopping |= request.is_stopping();
+  if (record.is_leaving || record.is_stopping) leases_.ReleaseLease(record.member.incarnation());
   clock_.RecordReading(record.member.name(), request.unix_time_ms(), record.last_heartbeat);
   const bool has_new_corruption =
       std::exchange(record.corrupt_segment_count, request.corrupt_segment_count()) !=
@@ -228,6 +229,7 @@ bool Membership::IsLongDown(rpc::NodeId node) const {
 std::vector<pb::Member> Membership::ListResponsiveMembers() const {
   std::vector<pb::Member> members;
   for (const auto& [name, record] : records_) {
+    if (record.is_stopping && !IsLive(record.member)) continue;
     if (record.has_heartbeat && IsResponsive(record) && !IsRetired(record.member))
       members.emplace_back(record.member).set_memory_limit_bytes(record.usage.memory_limit_bytes());
   }
@@ -364,7 +366,8 @@ void Membership::EndQuarantines() {
 }
 
 Duration Membership::GrantLease(const pb::Member& process, Duration last_commit_time) {
-  if (!IsLive(process) || !IsResponsive(records_.at(process.name()))) return 0s;
+  const NodeRecord& record = records_.at(process.name());
+  if (!IsLive(process) || !IsResponsive(record) || record.is_stopping) return 0s;
   const Duration now = term_.GetTime();
   return leases_.GrantLease(process.incarnation(), IsCoordinator(process) ? last_commit_time : now, now);
 }

@@ -24,6 +24,7 @@ class Membership {
     pb::Member member;
     bool has_heartbeat = false;  // If not, the record comes from the stored placement.
     bool is_leaving = false;
+    bool is_stopping = false;  // It holds no lease, stays only until it is evacuated, and never joins.
     Duration last_heartbeat{};
     uint64_t heartbeat_sequence = 0;
     std::optional<Quarantine> quarantine;

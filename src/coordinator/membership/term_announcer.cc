@@ -1,5 +1,7 @@
 #include "coordinator/membership/term_announcer.h"
 
+#include <algorithm>
+
 namespace snapknn::coordinator {
 
 Task<bool> TermAnnouncer::SendAnnouncement(net::Destination destination, pb::TermAnnouncement::Event event) {
@@ -28,6 +30,9 @@ Task<bool> TermAnnouncer::NominateSuccessor() {
   constexpr size_t kMaxAttemptCount = 3;
   std::vector<pb::Member> candidates = membership_.ListResponsiveMembers();
   std::erase_if(candidates, [&](const pb::Member& member) { return membership_.IsCoordinator(member); });
+  std::ranges::stable_partition(candidates, [&](const pb::Member& member) {
+    return !membership_.GetRecords().at(member.name()).is_stopping;
+  });
   for (size_t index = 0; index < std::min(kMaxAttemptCount, candidates.size()); ++index) {
     if (co_await SendAnnouncement(rpc::GetDestination(candidates[index]), pb::TermAnnouncement::RESIGNED))
       co_return true;

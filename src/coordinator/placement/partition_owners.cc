@@ -312,13 +312,26 @@ class OwnerBalancer {
 
 }  // namespace
 
+bool IsEligible(const pb::Member& member) {
+  return member.incarnation() != 0 && !member.is_draining() && !member.is_evacuating() &&
+         !member.lacks_memory();
+}
+
+bool OwnsRows(const pb::Placement& placement, NodeId node) {
+  const auto has_node = [&](const auto& nodes) { return std::ranges::count(nodes, node) > 0; };
+  const auto is_member = [&](const pb::Plan::Group& group) { return has_node(group.nodes()); };
+  return has_node(placement.primaries()) || has_node(placement.backups()) ||
+         has_node(placement.target_primaries()) || has_node(placement.target_backups()) ||
+         std::ranges::any_of(placement.plan().groups(), is_member) ||
+         std::ranges::any_of(placement.next_plan().groups(), is_member);
+}
+
 std::vector<NodeId> ListEligibleNodes(const pb::Placement& placement) {
   std::vector<NodeId> live_nodes;
   std::vector<NodeId> eligible_nodes;
   for (NodeId node = 0; const pb::Member& member : placement.members()) {
     if (member.incarnation() != 0) live_nodes.push_back(node);
-    if (member.incarnation() != 0 && !member.is_draining() && !member.lacks_memory())
-      eligible_nodes.push_back(node);
+    if (IsEligible(member)) eligible_nodes.push_back(node);
     ++node;
   }
   return eligible_nodes.empty() ? live_nodes : eligible_nodes;

@@ -6,8 +6,12 @@
 
 namespace snapknn::coordinator {
 
-// Returns the live nodes that neither drain nor lack memory, or all live nodes if there are none.
+// Returns whether `member` is live, and is neither draining, nor evacuating, nor short of memory.
+bool IsEligible(const pb::Member& member);
+// Returns those nodes, or all live nodes if there are none.
 std::vector<rpc::NodeId> ListEligibleNodes(const pb::Placement& placement);
+// Returns whether `node` holds or is loading a copy of a shard or a partition.
+bool OwnsRows(const pb::Placement& placement, rpc::NodeId node);
 
 // Gives the partitions of the nodes that are down to several others, in both plans of `placement`. A process
 // that has restarted since `previous` has lost its partitions too. It keeps them only if over a quarter of
@@ -16,9 +20,9 @@ std::vector<rpc::NodeId> ListEligibleNodes(const pb::Placement& placement);
 void ReplaceLostOwners(const pb::Placement& previous, pb::Placement& placement,
                        uint32_t max_direct_node_count);
 
-// Sets next_plan to the current plan with owners that leave nothing on draining nodes and even out the loads,
-// as far as the fan-out bound allows, or clears it if the current owners are good enough. A next_plan with
-// new regions stays as it is.
+// Sets next_plan to the current plan with owners that leave nothing on ineligible nodes and even out the
+// loads, as far as the fan-out bound allows, or clears it if the current owners are good enough. A next_plan
+// with new regions stays as it is.
 void RebalanceOwners(pb::Placement& placement, uint32_t max_direct_node_count);
 
 // Returns whether the nodes have changed so much since the plan was made that RebalanceOwners no longer gives

@@ -179,6 +179,7 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
     member.clear_incarnation();
     member.clear_memory_limit_bytes();
     member.clear_lacks_memory();
+    member.clear_is_evacuating();
     members[member.name()] = &member;
   }
   for (const pb::Member& process : responsive) {

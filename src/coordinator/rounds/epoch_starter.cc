@@ -103,12 +103,7 @@ bool EpochStarter::IsDrained(rpc::NodeId node) const {
   const pb::Placement& placement = topology.GetPlacement();
   const pb::Member& member = topology.GetMember(node);
   if (!member.is_draining() || member.is_retired() || placement.has_next_plan()) return false;
-  const auto has_node = [&](const pb::Plan::Group& group) {
-    return std::ranges::count(group.nodes(), node) > 0;
-  };
-  return std::ranges::count(placement.primaries(), node) == 0 &&
-         std::ranges::count(placement.backups(), node) == 0 &&
-         std::ranges::none_of(placement.plan().groups(), has_node) && repair_.AreCopiesReplaced(node);
+  return !OwnsRows(placement, node) && repair_.AreCopiesReplaced(node);
 }
 
 bool EpochStarter::IsResponsive(rpc::NodeId node) const {
@@ -159,7 +154,13 @@ bool EpochStarter::IsPlacementOutdated() {
       shard_moves_.IsSwitchDue(*state_.topology, term_.GetTime(), membership_.GetHeartbeatInterval())) {
     return true;
   }
-  return !ListRetirableNodes().empty() || domains_.IsPlacementOutdated(term_.GetTime());
+  return evacuations_.IsPlacementOutdated() || !ListRetirableNodes().empty() ||
+         domains_.IsPlacementOutdated(term_.GetTime());
+}
+
+std::string EpochStarter::DescribeEvacuationRefusal() {
+  return IsBlockedBySegments() ? "the cluster lacks " + repair_.DescribeUnavailableSegments()
+                               : evacuations_.DescribeRefusal();
 }
 
 rpc::NodeId EpochStarter::GetNodeByName(const std::string& name) const {
@@ -246,6 +247,7 @@ void EpochStarter::BuildPlacement(Transaction& transaction) {
     member.set_is_retired(true);
     std::erase_if(responsive, [&](const pb::Member& process) { return process.name() == member.name(); });
   }
+  evacuations_.UpdateProcesses(responsive);
   SetLiveMembers(placement, responsive);
   if (!is_new) {
     MarkMembersThatLackMemory(state_.topology->GetPlacement(), placement,

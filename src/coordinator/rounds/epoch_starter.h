@@ -4,6 +4,7 @@
 #include "coordinator/health/health_monitor.h"
 #include "coordinator/membership/domain_policy.h"
 #include "coordinator/placement/shard_moves.h"
+#include "coordinator/rounds/evacuation_planner.h"
 #include "coordinator/rounds/partition_mover.h"
 #include "coordinator/rounds/replanner.h"
 #include "coordinator/segments/segment_repair.h"
@@ -37,6 +38,8 @@ class EpochStarter {
 
   // Returns whether a new placement would improve on the current one.
   bool IsPlacementOutdated();
+  // Returns why the stopping nodes should not wait for their evacuation, or an empty string.
+  std::string DescribeEvacuationRefusal();
   // Throws Error(kInvalid) for an unknown node, or if too few would remain for a majority or for the
   // copies. A nonzero `min_copy_count` lets the copy count fall to that value.
   // The transaction calls `require_headroom`, which refuses the drain by throwing.
@@ -94,6 +97,7 @@ class EpochStarter {
   DomainPolicy& domains_;
   const Capacity& capacity_;
   PartitionMover mover_;
+  EvacuationPlanner evacuations_{state_, membership_, capacity_};
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;
   Duration last_drain_time_{};

@@ -69,10 +69,11 @@ bool Replanner::ExceedsGrowthThreshold(const pb::SnapshotRecord& gauges) const {
           gauges.user_count() >= std::max(min_count, kBallGrowthFactor * plan.ball_count()));
 }
 
-// A node that went down recently is likely to return, and the plan is then as good as before.
+// A node that is stopping or went down recently is likely to return, and the plan is then as good as before.
 bool Replanner::HasRecentlyLostNode() const {
   const auto is_long_down = [&](rpc::NodeId node) { return membership_.IsLongDown(node); };
-  return !std::ranges::all_of(state_.topology->ListDownNodes(), is_long_down);
+  return std::ranges::any_of(state_.topology->GetPlacement().members(), &pb::Member::is_evacuating) ||
+         !std::ranges::all_of(state_.topology->ListDownNodes(), is_long_down);
 }
 
 bool Replanner::HaveNodesChanged() {

@@ -61,14 +61,15 @@ void WaitForFreePorts(const ProcessEntry& entry) {
   }
 }
 
-// The nodes stop first, so that they can still reach the metadata members while they shut down.
+// The nodes stop first, so that they can still reach the metadata members while they shut down. On SIGINT,
+// they hand over no shards.
 void StopProcesses(const ClusterFile& cluster) {
   for (const std::string_view role : {kNodeRole, kMetadataRole}) {
     std::vector<ProcessId> leaders;
     for (const ProcessEntry& entry : cluster.processes) {
       if (entry.role == role) leaders.push_back(entry.id);
     }
-    StopProcessGroups(leaders, kStopGracePeriod);
+    StopProcessGroups(leaders, role == kNodeRole ? SIGINT : SIGTERM, kStopGracePeriod);
   }
 }
 

@@ -122,12 +122,12 @@ ProcessState GetProcessState(const ProcessId& id) {
   return status->state == 'T' ? ProcessState::kPaused : ProcessState::kRunning;
 }
 
-void StopProcessGroups(std::span<const ProcessId> leaders, Duration grace_period) {
+void StopProcessGroups(std::span<const ProcessId> leaders, int signal_number, Duration grace_period) {
   std::set<pid_t> group_ids;
   for (const ProcessId& leader : leaders) {
     if (!FindProcess(leader)) continue;
     group_ids.insert(leader.pid);
-    killpg(leader.pid, SIGTERM);
+    killpg(leader.pid, signal_number);
     killpg(leader.pid, SIGCONT);
   }
   WaitForGroups(group_ids, grace_period);

@@ -26,9 +26,9 @@ ProcessId SpawnProcess(std::vector<std::string> arguments, const std::filesystem
 // A zombie, and a process that has been sent SIGKILL, count as exited.
 ProcessState GetProcessState(const ProcessId& id);
 
-// Sends SIGTERM to the groups that `leaders` lead, paused or not, and SIGKILL after `grace_period`. Returns
-// once all their members have exited.
-void StopProcessGroups(std::span<const ProcessId> leaders, Duration grace_period);
+// Sends `signal_number` to the groups that `leaders` lead, paused or not, and SIGKILL after `grace_period`.
+// Returns once all their members have exited.
+void StopProcessGroups(std::span<const ProcessId> leaders, int signal_number, Duration grace_period);
 
 // Raises the soft limit on open files, which children inherit, to the hard limit. Returns the new soft limit.
 size_t RaiseOpenFileLimit();

@@ -1,0 +1,93 @@
+#include "node/evacuation.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/probe.h"
+
+namespace snapknn::node {
+
+Evacuation::Evacuation(Runtime& runtime, rpc::Rpc& rpc, const engine::Engine& engine, CoordinatorLink& link,
+                       Election& election, Duration failure_timeout)
+    : runtime_(runtime),
+      rpc_(rpc),
+      engine_(engine),
+      link_(link),
+      election_(election),
+      failure_timeout_(failure_timeout) {
+  rpc.ServeInline(rpc::Method::kCheckRunning, [this](const std::string&) {
+    if (link_.IsStopping()) throw Error(ErrorCode::kTryAgain, "the node is shutting down");
+    return std::string();
+  });
+}
+
+Task<> Evacuation::EvacuateNode(Duration timeout, std::stop_token stop) {
+  if (!engine_.GetTopology() || timeout == 0s || stop.stop_requested()) co_return;
+  spdlog::info("handing over this node's shards and partitions; a second signal skips that");
+  const Duration start_time = runtime_.GetMonotonicTime();
+  link_.AnnounceStop();
+  const std::string cause = co_await WaitForEvacuation(timeout, stop);
+  CountProbe(cause.empty() ? "evacuation_completed" : "evacuation_skipped");
+  if (cause.empty()) {
+    spdlog::info("the cluster continues without this node, after {} ms",
+                 (runtime_.GetMonotonicTime() - start_time) / 1ms);
+  } else {
+    spdlog::warn("stopping without a complete handover, because {}", cause);
+  }
+}
+
+Task<std::string> Evacuation::WaitForEvacuation(Duration timeout, std::stop_token stop) {
+  constexpr Duration kPollPeriod = 50ms;
+  // In failure timeouts. An election takes less than one.
+  constexpr int kCoordinatorTimeout = 3;
+  const Duration start_time = runtime_.GetMonotonicTime();
+  Duration reply_time = start_time;
+  bool has_lacked_coordinator = false;
+  while (!stop.stop_requested()) {
+    const bool is_answered = co_await AwaitCallback<bool>(
+        runtime_, [this](const Callback<bool>& callback) { link_.RefreshPublication(callback); });
+    if (is_answered) {
+      reply_time = runtime_.GetMonotonicTime();
+      if (std::exchange(has_lacked_coordinator, false)) CountProbe("evacuation_outlasted_coordinator");
+      if (link_.IsExcluded()) co_return "";
+      if (!link_.GetEvacuationRefusal().empty()) co_return link_.GetEvacuationRefusal();
+      // After a refusal the role stays until the accepted writes are complete, which may need it.
+      co_await election_.GiveUpRole();
+    } else if (runtime_.GetMonotonicTime() - reply_time > kCoordinatorTimeout * failure_timeout_) {
+      CountProbe("evacuation_lacked_coordinator");
+      co_return "no coordinator answers: " + link_.GetLastFailure();
+    } else if (!co_await HasRunningMajority(stop) && !stop.stop_requested()) {
+      co_return "the nodes that are not stopping lack a majority";
+    } else {
+      has_lacked_coordinator = true;
+    }
+    if (runtime_.GetMonotonicTime() - start_time >= timeout) {
+      CountProbe("evacuation_timed_out");
+      co_return fmt::format("it takes longer than the --stop-timeout of {} ms", timeout / 1ms);
+    }
+    co_await SleepFor(runtime_, kPollPeriod, stop);
+  }
+  co_return "of a second signal";
+}
+
+// A large cluster is sampled, so that a stop of all its nodes does not connect every pair of them.
+Task<bool> Evacuation::HasRunningMajority(std::stop_token stop) {
+  constexpr size_t kMaxSampleSize = 15;
+  std::vector<net::Destination> members;
+  for (const pb::Member& member : engine_.GetTopology()->GetPlacement().members()) {
+    if (!member.is_retired()) members.push_back(rpc::GetDestination(member));
+  }
+  while (members.size() > kMaxSampleSize) {
+    std::swap(members[runtime_.GetRandom() % members.size()], members.back());
+    members.pop_back();
+  }
+  size_t running_count = 0;
+  co_await RunConcurrently(runtime_, members.size(), [&](size_t index) -> Task<> {
+    if (members[index].incarnation == 0) co_return;
+    const Result<pb::Empty> reply = co_await CatchError(rpc_.Call<pb::Empty>(
+        members[index], rpc::Method::kCheckRunning, pb::Empty(), {failure_timeout_ / 3, stop}));
+    running_count += reply.IsOk();
+  });
+  co_return 2 * running_count > members.size();
+}
+
+}  // namespace snapknn::node
