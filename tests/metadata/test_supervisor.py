@@ -1,7 +1,10 @@
 """An old or empty disk must not erase acknowledged metadata. docs/metadata.md describes the protocol."""
 
+import http.client
 import os
+import re
 import shutil
+import signal
 import time
 
 import pytest
@@ -11,12 +14,15 @@ from tests.metadata.members import (
     create_etcd_script,
     create_hosts,
     create_supervised_member,
+    encode_text,
     kill_members,
+    send_request,
     start_members,
     wait_for_phase,
 )
 from tests.metadata.test_existing_etcd import insert_item, run_node
 from tests.support.client import wait_until
+from tests.support.cluster import list_group_members
 
 
 def write_behind_stale_majority(members, disk, tmp_path):
@@ -157,6 +163,39 @@ def test_nodes_lose_nothing_when_etcd_reaches_its_quota(start_member_cluster, tm
         start_members(members)
         assert insert_item(host, 3) == 3
     assert not any("corrupt" in member.log_file.read_text() for member in members)
+
+
+@pytest.mark.parametrize("is_alarm_cleared", [False, True])
+def test_transaction_that_a_space_alarm_refused_is_no_sign_of_corruption(
+    start_member_cluster, tmp_path, is_alarm_cleared
+):
+    (member,) = start_member_cluster(1)
+    (host,) = create_hosts(1)
+    with run_node(tmp_path, host, member.host):
+        assert insert_item(host, 1) == 1
+    (head,) = member.call_etcd("kv/range", {"key": encode_text("snapknn/1/head")})["kvs"]
+    pair = {"key": head["key"], "value": head["value"]}
+    # A running supervisor would clear the alarm, so the calls go to etcd's own port.
+    member.process.send_signal(signal.SIGSTOP)
+    commands = " ".join(" ".join(child.cmdline()) for child in list_group_members(member.process.pid))
+    etcd_host, etcd_port = re.search(r"--listen-client-urls=http://([\d.]+):(\d+)", commands).groups()
+
+    def call_etcd(path, request):
+        send_request(etcd_host, int(etcd_port), f"/v3/{path}", request, 30)
+
+    call_etcd("maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE"})
+    with pytest.raises(http.client.HTTPException, match="space exceeded"):
+        call_etcd("kv/txn", {"compare": [pair | {"target": "VALUE"}], "success": [{"request_put": pair}]})
+    # Either call applies an entry after the refused one.
+    if is_alarm_cleared:
+        call_etcd("maintenance/alarm", {"action": "DEACTIVATE", "alarm": "NOSPACE"})
+    else:
+        call_etcd("maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": 1})
+    call_etcd("maintenance/defragment", {})  # This commits the applied index to the database.
+    member.kill()
+    member.start()
+    wait_for_phase([member])
+    assert "corrupt" not in member.log_file.read_text()
 
 
 def test_members_that_fail_while_rejoining_do_not_shrink_the_quorum(start_member_cluster, tmp_path):

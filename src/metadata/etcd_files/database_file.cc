@@ -82,19 +82,28 @@ void RequirePlausibleCompaction(BoltFile& file, uint64_t newest_revision) {
               finished, scheduled);
 }
 
-// No head recurs, so a transaction that expects a head is the end of that head.
-void RequireCurrentHead(const std::string& stored_head, uint64_t applied_index, const RaftLog& log) {
-  if (stored_head.empty()) return;
+// No head recurs, so a transaction that expects a head is the end of that head, unless etcd refused it during
+// an alarm. Such an alarm is still in the database, or a later entry has deactivated it.
+void RequireCurrentHead(BoltFile& file, const std::string& stored_head, uint64_t applied_index,
+                        const RaftLog& log) {
+  bool has_alarm = false;
+  file.VisitBucket("alarm", [&](std::string_view, std::string_view) { has_alarm = true; });
+  if (stored_head.empty() || has_alarm) return;
+  uint64_t missed_index = 0;
   for (const auto* entries : {&log.covered_entries(), &log.entries()}) {
     for (const etcd::Entry& entry : *entries) {
       etcd::Request request;
       if (entry.index() > applied_index || !request.ParseFromString(entry.data())) continue;
+      if (request.alarm().action() == etcd::Request::Alarm::DEACTIVATE) missed_index = 0;
       if (std::ranges::count(request.transaction().comparisons(), stored_head,
                              &etcd::Request::Comparison::value) > 0) {
-        throw Error(ErrorCode::kInvalid, "the database has applied entry {}, but lacks the head of entry {}",
-                    applied_index, entry.index());
+        missed_index = entry.index();
       }
     }
+  }
+  if (missed_index > 0) {
+    throw Error(ErrorCode::kInvalid, "the database has applied entry {}, but lacks the head of entry {}",
+                applied_index, missed_index);
   }
 }
 
@@ -131,7 +140,7 @@ DatabaseSummary VerifyDatabaseFile(const std::filesystem::path& path, const Raft
     ContentVerifier verifier;
     RequirePlausibleCompaction(file, ReadCurrentPairs(file, verifier));
     verifier.VerifyRows();
-    RequireCurrentHead(verifier.GetStoredHead(), applied_index, log);
+    RequireCurrentHead(file, verifier.GetStoredHead(), applied_index, log);
     const std::string& head = verifier.GetStoredHead();
     return {.head_position = GetHeadPosition(head),
             .head_cluster_id = head.empty() ? FindHeadClusterId(log) : GetHeadClusterId(head)};
