@@ -115,7 +115,7 @@ client-tools:
 
 test-clients: dependencies client-tools build ## Test with current redis-py, pyarrow, Node.js, Prometheus and a browser (needs micromamba)
 	$(WITH_CONDA) npm ci --prefix examples/node --no-audit --no-fund
-	$(WITH_CONDA) python -m pytest clients/python tests/server/test_{alerts,monitoring}.py \
+	$(WITH_CONDA) python $(PARALLEL_PYTEST) clients/python tests/server/test_{alerts,monitoring}.py \
 	  tests/tools/test_{certificate_trust,deployment,examples,kafka_example,python_client,python_feed,tables}.py
 
 test-debug: test-debug-simulation test-debug-cluster ## Run the simulation and a cluster in an unoptimized build
@@ -149,8 +149,9 @@ sanitize: test-asan test-tsan ## Run the C++ tests under the sanitizers
 test-asan: build-asan
 	$(CTEST) --test-dir build/asan
 
+# The simulation and its scenarios start no thread. Each scenario still runs with its first parameter, for the order of locks.
 test-tsan: build-tsan
-	$(CTEST) --test-dir build/tsan --exclude-regex ^simulation  # The simulation has one thread.
+	$(CTEST) --test-dir build/tsan --exclude-regex '^simulation|^scenarios_test\..*/[1-9][0-9]*$$'
 
 # A process survives a report of the thread sanitizer, so the reports go to files. test_overload_gives_busy is
 # left out, because its join of 6 billion pairs on one instrumented thread outlasts the client's timeout.

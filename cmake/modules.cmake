@@ -8,7 +8,7 @@ function(add_module_tests name library)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE ${library} GTest::gmock GTest::gtest_main rapidcheck)
     gtest_discover_tests(${name}_test TEST_PREFIX ${name}_test. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
-                         DISCOVERY_TIMEOUT 120 PROPERTIES TIMEOUT 1800)
+                         DISCOVERY_TIMEOUT 120 PROPERTIES TIMEOUT 1800 ${module_test_properties})
   endif()
 endfunction()
 

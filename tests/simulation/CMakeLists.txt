@@ -1,3 +1,5 @@
+# These tests take longest, so CTest starts them first, also without the durations of an earlier run.
+set(module_test_properties COST 1000)
 add_module(simulation snapknn_node)
 target_include_directories(snapknn_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
@@ -10,3 +12,4 @@ add_test(NAME simulation_seeds COMMAND simulate --count 300 --required-probes
 add_test(NAME simulation_slow_erasure COMMAND simulate --seed 4391)
 # Each process has its own addresses and hash seeds.
 add_test(NAME simulation_replay COMMAND sh -c "test \"$($0 --count 12)\" = \"$($0 --count 12)\"" $<TARGET_FILE:simulate>)
+set_tests_properties(simulation_seeds simulation_slow_erasure simulation_replay PROPERTIES ${module_test_properties})
