@@ -2,21 +2,54 @@
 
 #include "base/error.h"
 #include "base/scheduling.h"
-#include "index/burst_scan.h"
 
 namespace snapknn::index {
 
 BurstIndex::BurstIndex(Space space, ItemSpan items, const kernel::FilterKernel& kernel)
-    : space_(space), kernel_(kernel), items_(items) {
-  for (std::vector<uint32_t>& indices : FindBurstTopics(space, items_.GetVectors()))
+    : space_(space),
+      kernel_(kernel),
+      items_(items),
+      clustered_items_(space, row_store::GetUnlimitedRowCache(), kernel) {
+  BurstDivision division = DivideBurst(space, items_.GetVectors());
+  for (std::vector<uint32_t>& indices : division.topics)
     topics_.emplace_back(space, kernel.row_limits, items_.GetVectors(), std::move(indices));
+  if (!division.clustered_indices.empty()) IndexClusteredItems(division.clustered_indices);
   if (space.metric != Metric::kInnerProduct) return;
   sorted_ids_.assign(items.ids.begin(), items.ids.end());
   std::ranges::sort(sorted_ids_);
 }
 
+void BurstIndex::IndexClusteredItems(std::span<const uint32_t> vector_indices) {
+  std::vector<NewEntry> entries;
+  for (const uint32_t index : vector_indices) {
+    for (const uint64_t id : items_.GetIds(index))
+      entries.push_back(CreateItemEntry(id, items_.GetVectors()[index], ItemVersion::kStaged));
+  }
+  ParallelRunner serial_runner;
+  clustered_items_.AppendItems(entries, serial_runner);
+  clustered_items_.IndexItems(serial_runner);
+}
+
+void BurstIndex::SearchClusteredItems(std::span<const uint32_t> query_indices, BurstSearch& search) const {
+  std::vector<ItemQuery> queries;
+  for (const uint32_t index : query_indices) {
+    ItemQuery& query = queries.emplace_back(search.queries[index]);
+    query.bound = GetHitBound(query, search.result.hits[index]);
+  }
+  ParallelRunner serial_runner;
+  const SearchResult result = clustered_items_.SearchCurrent(queries, serial_runner, search.stop);
+  search.result.scanned_pair_count += result.scanned_pair_count;
+  search.result.read_vector_count += result.read_vector_count;
+  for (size_t query = 0; query < queries.size(); ++query) {
+    std::vector<Neighbor>& hits = search.result.hits[query_indices[query]];
+    const auto first_new = hits.insert(hits.end(), result.hits[query].begin(), result.hits[query].end());
+    std::inplace_merge(hits.begin(), first_new, hits.end());
+    hits.resize(std::min<size_t>(hits.size(), queries[query].limit));
+  }
+}
+
 size_t BurstIndex::FindNearestTopic(const float* user) const {
-  if (topics_.size() == 1) return 0;
+  if (topics_.size() <= 1) return 0;
   std::vector<double> offset(space_.dimension);
   std::pair<double, size_t> nearest(kUnbounded.distance, 0);
   for (size_t index = 0; index < topics_.size(); ++index) {
@@ -39,7 +72,7 @@ std::vector<Neighbor> BurstIndex::ListLowestIds(const ItemQuery& query) const {
 SearchResult BurstIndex::SearchItems(std::span<const ItemQuery> queries, const std::stop_token& stop) const {
   BurstSearch search{
       kernel_, queries, stop, {space_, items_}, {std::vector<std::vector<Neighbor>>(queries.size())}};
-  std::vector<std::vector<uint32_t>> queries_by_topic(topics_.size());
+  std::vector<std::vector<uint32_t>> queries_by_topic(std::max<size_t>(topics_.size(), 1));
   for (uint32_t index = 0; index < queries.size(); ++index) {
     CountIterationAndYield();
     const ItemQuery& query = queries[index];
@@ -60,6 +93,9 @@ SearchResult BurstIndex::SearchItems(std::span<const ItemQuery> queries, const s
       if (other != topic) std::ranges::copy(queries_by_topic[other], std::back_inserter(indices));
     }
     SearchBurstTopic(topics_[topic], indices, search);
+  }
+  if (clustered_items_.GetSize() > 0) {
+    for (const std::vector<uint32_t>& indices : queries_by_topic) SearchClusteredItems(indices, search);
   }
   return std::move(search.result);
 }

@@ -1,10 +1,11 @@
 // Ranks the new hot items of one round for many users. No bound prunes near-identical items, so each topic is
-// a flat array of codes, and a user scans all codes of the topics that reach into its bound.
+// a flat array of codes, and a user scans all codes of the topics that reach into its bound. Items
+// that form many small topics go to a general index instead.
 #pragma once
 
 #include "index/ball_matcher.h"
-#include "index/burst_topic.h"
-#include "index/item_search.h"
+#include "index/burst_scan.h"
+#include "index/versioned_item_index.h"
 
 namespace snapknn::index {
 
@@ -25,6 +26,9 @@ class BurstIndex {
  private:
   // Returns the index of the topic whose center has the best score.
   size_t FindNearestTopic(const float* user) const;
+  void IndexClusteredItems(std::span<const uint32_t> vector_indices);
+  // Merges the clustered items into the hits of the queries at `query_indices`.
+  void SearchClusteredItems(std::span<const uint32_t> query_indices, BurstSearch& search) const;
   // Answers a query for which all items have the same score.
   std::vector<Neighbor> ListLowestIds(const ItemQuery& query) const;
 
@@ -32,7 +36,8 @@ class BurstIndex {
   const kernel::FilterKernel& kernel_;
   DistinctItems items_;
   std::vector<BurstTopic> topics_;
-  std::vector<uint64_t> sorted_ids_;  // Only Metric::kInnerProduct needs them, for zero users.
+  VersionedItemIndex clustered_items_;  // These are in none of topics_.
+  std::vector<uint64_t> sorted_ids_;    // Only Metric::kInnerProduct needs them, for zero users.
 };
 
 }  // namespace snapknn::index

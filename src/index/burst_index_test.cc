@@ -80,5 +80,29 @@ TEST_P(BurstIndexTest, ScoresFewItemsDespiteOutliersAndAnotherTopic) {
   EXPECT_LT(result.read_vector_count, queries.size() * 150);
 }
 
+// Returns 50 items for each of 400 topics.
+std::vector<float> DrawSmallTopics() {
+  const std::vector<float> centers = DrawNear(1, 0.1F, 400);
+  std::vector<float> items = DrawNear(0, 1e-3F, 20'000);
+  for (size_t index = 0; index < items.size(); ++index) items[index] += centers[index % centers.size()];
+  return items;
+}
+
+TEST_P(BurstIndexTest, EqualsBruteForceForSmallTopicsWithAndWithoutALargeOne) {
+  std::vector<float> items = DrawSmallTopics();
+  CheckSearch({64, GetParam()}, items, DrawNear(1, 0.1F, 30));
+  std::ranges::copy(DrawNear(1.05F, 1e-3F, 5000), std::back_inserter(items));
+  CheckSearch({64, GetParam()}, items, DrawNear(1.02F, 0.1F, 30));
+}
+
+TEST(BurstIndexPruningTest, SkipsMostItemsOfManySmallTopics) {
+  const std::vector<float> items = DrawSmallTopics();
+  const std::vector<uint64_t> ids = CreateIds(items.size() / 64);
+  std::vector<ItemQuery> queries(100);
+  for (size_t fan = 0; fan < queries.size(); ++fan) queries[fan] = {&items[fan * 64], 20};
+  const SearchResult result = BurstIndex({64, Metric::kL2}, {ids, items}).SearchItems(queries);
+  EXPECT_LT(result.scanned_pair_count, queries.size() * ids.size() / 2);
+}
+
 }  // namespace
 }  // namespace snapknn::index::burst_index_test

@@ -32,10 +32,35 @@ double MeasureItemGap(Space space, const float* first, const float* second) {
   return ComputeDistance({space.dimension, Metric::kL2}, first, second);
 }
 
+// Returns whether most of the `vectors` at `indices`, which are in a random order, have neighbors that are
+// much nearer than the median, but only few of them.
+bool HasSmallClusters(Space space, std::span<const float* const> vectors, std::span<const uint32_t> indices) {
+  // A flat scan of fewer items takes less time than any search of the general index.
+  constexpr size_t kMinItemCount = 12'000;
+  constexpr size_t kPivotCount = 16;
+  // This many probes find the clusters that fill a cell.
+  constexpr size_t kProbeCount = 2048;
+  // From this many clusters on, visiting each as a topic takes longer than the general index.
+  constexpr size_t kMinClusterCount = 40;
+  constexpr double kMinSquaredGapRatio = 16;
+  if (indices.size() < kMinItemCount) return false;
+  std::vector<double> gaps(kProbeCount);
+  size_t clustered_count = 0;
+  for (const uint32_t pivot : indices.last(kPivotCount)) {
+    YieldIfDue();
+    for (size_t probe = 0; probe < kProbeCount; ++probe)
+      gaps[probe] = MeasureItemGap(space, vectors[pivot], vectors[indices[probe]]);
+    const double max_gap = FindQuantile(gaps, 0.5) / kMinSquaredGapRatio;
+    const size_t near_count = std::ranges::count_if(gaps, [&](double gap) { return gap < max_gap; });
+    clustered_count += near_count > 0 && near_count * kMinClusterCount < kProbeCount ? 1 : 0;
+  }
+  return 2 * clustered_count > kPivotCount;
+}
+
 }  // namespace
 
 // One distant item would coarsen the codes of a whole topic, so the densest group is taken out first.
-std::vector<std::vector<uint32_t>> FindBurstTopics(Space space, std::span<const float* const> vectors) {
+BurstDivision DivideBurst(Space space, std::span<const float* const> vectors) {
   constexpr size_t kMaxTopicCount = 64;
   constexpr size_t kMinTopicSize = 256;
   constexpr size_t kPivotCount = 32;
@@ -50,6 +75,7 @@ std::vector<std::vector<uint32_t>> FindBurstTopics(Space space, std::span<const 
   }
   std::vector<std::vector<uint32_t>> topics;
   while (remaining.size() > min_size && topics.size() < kMaxTopicCount) {
+    if (HasSmallClusters(space, vectors, remaining)) return {std::move(topics), std::move(remaining)};
     std::vector<double> gaps(std::min(kProbeCount, remaining.size()));
     std::pair<double, uint32_t> densest(kUnbounded.distance, 0);
     for (const uint32_t pivot : std::span(remaining).last(kPivotCount)) {
@@ -67,7 +93,7 @@ std::vector<std::vector<uint32_t>> FindBurstTopics(Space space, std::span<const 
     }
   }
   if (!remaining.empty()) topics.push_back(std::move(remaining));
-  return topics;
+  return {std::move(topics)};
 }
 
 ScaledOffset::ScaledOffset(kernel::PointShape shape, std::span<const double> offset, double scale)

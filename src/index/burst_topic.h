@@ -8,9 +8,16 @@
 
 namespace snapknn::index {
 
-// Divides `vectors` into groups of near-identical ones, followed by at most one group of all others. Returns
-// the indices of each group in a pseudorandom order. The division affects only the time of a search.
-std::vector<std::vector<uint32_t>> FindBurstTopics(Space space, std::span<const float* const> vectors);
+// The indices of a burst's vectors, each list in a pseudorandom order.
+struct BurstDivision {
+  // These are groups of near-identical vectors, followed by at most one group of all others.
+  std::vector<std::vector<uint32_t>> topics;
+  // These vectors form so many small topics that a general index searches them faster.
+  std::vector<uint32_t> clustered_indices;
+};
+
+// The division affects only the time of a search.
+BurstDivision DivideBurst(Space space, std::span<const float* const> vectors);
 
 // A user in the coordinates of one topic. The key of a pair is bias(item) - 2 dot(user offset, item offset),
 // and is an increasing linear function of its distance under every metric.
