@@ -57,21 +57,18 @@ void ExportBuckets::AppendEdit(Bucket& bucket, Stream Bucket::* stream,
 }
 
 void ExportBuckets::AddUserEdits(std::string_view section) {
-  std::string reduced_edit;
-  for (const char* input = section.data(); input < section.data() + section.size();) {
-    const char* const start = input;
+  std::string encoded_edit;
+  for (UserDeltaReader reader(section, config_.space.dimension); reader.HasEdit();) {
     std::pmr::monotonic_buffer_resource arena;
-    const UserEdit edit = UserEdit::DecodeEdit(input, config_.space.dimension, arena);
-    Bucket& bucket = buckets_[GetBucketIndex(HashExportedId(edit.user_id))];
-    if (request_.with_lists()) {
-      AppendEdit(bucket, &Bucket::users, {{start, input}});
-    } else if (edit.state == UserState::kAbsent || !edit.vector.empty()) {
+    UserEdit edit = reader.ReadEdit(arena);
+    if (!request_.with_lists()) {
+      if (edit.state != UserState::kAbsent && edit.vector.empty()) continue;
       // Without its list, a present user stays pending.
-      reduced_edit.clear();
-      UserEdit{edit.user_id, std::min(edit.state, UserState::kPending), {}, edit.vector}.AppendTo(
-          reduced_edit);
-      AppendEdit(bucket, &Bucket::users, {reduced_edit});
+      edit = {edit.user_id, std::min(edit.state, UserState::kPending), {}, edit.vector};
     }
+    encoded_edit.clear();
+    edit.AppendTo(encoded_edit);
+    AppendEdit(buckets_[GetBucketIndex(HashExportedId(edit.user_id))], &Bucket::users, {encoded_edit});
   }
 }
 

@@ -50,7 +50,7 @@ class PastVersion {
     const std::span bytes(row.GetData(), GetListRow().GetBytes());
     thread_local std::vector<std::byte> copy;
     if (version_.HasPatch()) {
-      view.list = patch.GetData<ListPatch>()->ApplyEdits(bytes, copy);
+      view.list = ListPatch(patch.GetData()).ApplyEdits(bytes, copy);
     } else if (HasRowEdits()) {
       copy.assign(bytes.begin(), bytes.end());
       view.list = RevertRowEdits(copy);

@@ -73,6 +73,19 @@ void ListEditor::RemoveEntries(std::string_view indices) {
   size_ -= count;
 }
 
+void ListEditor::InsertEntries(std::string_view entries, std::string_view indices) {
+  const size_t count = entries.size() / sizeof(Neighbor);
+  SNAPKNN_CHECK(size_ + count <= capacity_);
+  size_t end = std::exchange(size_, size_ + count);
+  for (size_t rank = count; rank-- > 0;) {
+    const size_t first = LoadValue<uint16_t>(indices, rank) - rank;
+    SNAPKNN_CHECK(first <= end);
+    MoveEntries(first, end, first + rank + 1);
+    end = first;
+    SetEntry(first + rank, LoadValue<Neighbor>(entries, rank));
+  }
+}
+
 void ListEditor::AddEntries(std::string_view entries, std::span<uint16_t> indices) {
   const size_t count = entries.size() / sizeof(Neighbor);
   SNAPKNN_CHECK(size_ + count <= capacity_);

@@ -59,6 +59,8 @@ class ListEditor : public ListView {
   void RemoveEntries(std::string_view indices);
   // Writes the index that each entry gets to `indices`, unless that is empty.
   void AddEntries(std::string_view entries, std::span<uint16_t> indices = {});
+  // Adds entries whose indices in the resulting list are known.
+  void InsertEntries(std::string_view entries, std::string_view indices);
 
  private:
   void SetEntry(size_t rank, Neighbor entry);

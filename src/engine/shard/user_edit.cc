@@ -1,12 +1,14 @@
 #include "engine/shard/user_edit.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstddef>
 #include <numeric>
 #include <utility>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/probe.h"
 
 namespace snapknn::engine {
 namespace {
@@ -14,6 +16,11 @@ namespace {
 constexpr uint8_t kStateMask = 3;
 constexpr uint8_t kHasBounds = 4;
 constexpr uint8_t kHasVector = 8;
+constexpr uint8_t kHasHotBound = 16;
+constexpr uint8_t kIsPacked = 32;
+// A header with these flags starts an ID table, and has the number of IDs in place of a user's ID.
+constexpr uint8_t kIdTableFlags = 3;
+constexpr size_t kMaxIdTableSize = size_t{UINT16_MAX} + 1;
 constexpr size_t kBoundsBytes = 2 * sizeof(Neighbor);
 
 struct [[gnu::packed]] EditHeader {
@@ -62,34 +69,156 @@ std::string_view DecodeIndices(std::string_view values, std::pmr::memory_resourc
   return ViewBytes(indices);
 }
 
-}  // namespace
-
-void UserEdit::AppendTo(std::string& delta) const {
-  SNAPKNN_CHECK(GetAddedCount() <= UINT16_MAX);
-  const auto flags = static_cast<uint8_t>(static_cast<uint8_t>(state) | (bounds.empty() ? 0 : kHasBounds) |
-                                          (vector.empty() ? 0 : kHasVector));
-  EditHeader header{user_id, flags, 0, static_cast<uint16_t>(GetAddedCount())};
+// Appends all fields before the added entries.
+void AppendEditPrefix(std::string& delta, const UserEdit& edit, uint8_t extra_flags) {
+  SNAPKNN_CHECK(edit.GetAddedCount() <= UINT16_MAX);
+  const auto flags = static_cast<uint8_t>(
+      static_cast<uint8_t>(edit.state) | (edit.bounds.empty() ? 0 : kHasBounds) |
+      (edit.vector.empty() ? 0 : kHasVector) | (edit.hot_bound.empty() ? 0 : kHasHotBound) | extra_flags);
+  EditHeader header{edit.user_id, flags, 0, static_cast<uint16_t>(edit.GetAddedCount())};
   const size_t header_offset = delta.size();
   AppendValue(delta, header);
-  if (!bounds.empty()) delta.append(bounds);
-  if (!vector.empty()) delta.append(vector);
-  header.removed_count = AppendIndices(delta, removed_indices);
-  if (!added_entries.empty()) delta.append(added_entries);
+  if (!edit.bounds.empty()) delta.append(edit.bounds);
+  if (!edit.hot_bound.empty()) delta.append(edit.hot_bound);
+  if (!edit.vector.empty()) delta.append(edit.vector);
+  header.removed_count = AppendIndices(delta, edit.removed_indices);
   std::memcpy(&delta[header_offset], &header, sizeof(header));
 }
 
-UserEdit UserEdit::DecodeEdit(const char*& input, uint32_t dimension,
-                              std::pmr::monotonic_buffer_resource& arena) {
-  const auto take_bytes = [&](size_t size) {
-    return std::string_view(std::exchange(input, input + size), size);
+// Maps the bits of a float64 to an int64 of the same order, and back.
+uint64_t ToggleOrderedBits(uint64_t bits) { return bits >> 63 == 0 ? bits : bits ^ INT64_MAX; }
+
+// Appends the first distance, a bit count, and each further distance's increase in that many bits.
+void AppendDistances(std::string& delta, std::string_view entries) {
+  // One unaligned load of 8 bytes covers this many bits at any bit offset.
+  constexpr size_t kMaxUnalignedBitCount = 57;
+  const size_t count = entries.size() / sizeof(Neighbor);
+  const auto get_key = [&](size_t rank) {
+    return ToggleOrderedBits(std::bit_cast<uint64_t>(LoadValue<Neighbor>(entries, rank).distance));
   };
-  const auto header = LoadValue<EditHeader>(take_bytes(sizeof(EditHeader)));
-  return {.user_id = header.user_id,
-          .state = static_cast<UserState>(header.flags & kStateMask),
-          .bounds = take_bytes((header.flags & kHasBounds) != 0 ? kBoundsBytes : 0),
-          .vector = take_bytes((header.flags & kHasVector) != 0 ? dimension * sizeof(float) : 0),
-          .removed_indices = DecodeIndices(take_bytes(header.removed_count * sizeof(uint16_t)), arena),
-          .added_entries = take_bytes(header.added_count * sizeof(Neighbor))};
+  uint64_t used_bits = 0;
+  for (size_t rank = 1; rank < count; ++rank) used_bits |= get_key(rank) - get_key(rank - 1);
+  const size_t bit_count = used_bits >> kMaxUnalignedBitCount == 0 ? std::bit_width(used_bits) : 64;
+  AppendValue(delta, LoadValue<Neighbor>(entries).distance);
+  AppendValue(delta, static_cast<uint8_t>(bit_count));
+  const size_t end = delta.size() + ((count - 1) * bit_count + 7) / 8;
+  size_t position = 8 * delta.size();
+  delta.resize(end + sizeof(uint64_t));
+  uint64_t word = 0;  // This is the content from the byte of `position` on.
+  for (size_t rank = 1; rank < count; ++rank, position += bit_count) {
+    word |= (get_key(rank) - get_key(rank - 1)) << position % 8;
+    std::memcpy(&delta[position / 8], &word, sizeof(word));
+    const size_t complete_bit_count = (position % 8 + bit_count) / 8 * 8;
+    word = complete_bit_count == 64 ? 0 : word >> complete_bit_count;
+  }
+  delta.resize(end);
+}
+
+// Returns the `bit_count` bits at `position` that AppendDistances has written.
+uint64_t LoadBits(std::string_view bytes, size_t position, size_t bit_count) {
+  const std::string_view rest = bytes.substr(position / 8);
+  uint64_t word = 0;
+  if (rest.size() >= sizeof(word)) {
+    word = LoadValue<uint64_t>(rest);
+  } else {
+    rest.copy(reinterpret_cast<char*>(&word), rest.size());
+  }
+  return bit_count == 64 ? word : word >> position % 8 & ((uint64_t{1} << bit_count) - 1);
+}
+
+}  // namespace
+
+void UserEdit::AppendTo(std::string& delta) const {
+  AppendEditPrefix(delta, *this, 0);
+  if (!added_entries.empty()) delta.append(added_entries);
+}
+
+void UserDeltaWriter::AddEdit(const UserEdit& edit) {
+  if (edit.added_indices.empty()) return edit.AppendTo(edits_);
+  if (item_ids_.size() + edit.GetAddedCount() > kMaxIdTableSize) CloseTable();
+  if (item_ids_.empty()) table_offset_ = edits_.size();
+  AppendEditPrefix(edits_, edit, kIsPacked);
+  const size_t count_offset = edits_.size();
+  AppendValue(edits_, uint16_t{0});
+  const uint16_t value_count = AppendIndices(edits_, edit.added_indices);
+  std::memcpy(&edits_[count_offset], &value_count, sizeof(value_count));
+  AppendItemIndices(edit.added_entries);
+  AppendDistances(edits_, edit.added_entries);
+}
+
+void UserDeltaWriter::AppendItemIndices(std::string_view entries) {
+  const size_t count = entries.size() / sizeof(Neighbor);
+  const size_t offset = edits_.size();
+  edits_.resize(offset + count * sizeof(uint16_t));
+  for (size_t rank = 0; rank < count; ++rank) {
+    const uint64_t id = LoadValue<Neighbor>(entries, rank).item_id;
+    const auto [element, is_new] = item_indices_.try_emplace(id, item_ids_.size());
+    if (is_new) item_ids_.push_back(id);
+    std::memcpy(&edits_[offset + rank * sizeof(uint16_t)], &element->second, sizeof(uint16_t));
+  }
+}
+
+void UserDeltaWriter::CloseTable() {
+  if (item_ids_.empty()) return;
+  CountProbe("delta_with_packed_edits");
+  std::string table;
+  AppendValue(table, EditHeader{item_ids_.size(), kIdTableFlags, 0, 0});
+  table += ViewBytes(item_ids_);
+  edits_.insert(table_offset_, table);
+  item_ids_ = std::vector<uint64_t>();
+  item_indices_ = absl::flat_hash_map<uint64_t, uint16_t>();
+}
+
+std::string UserDeltaWriter::TakeDelta() {
+  CloseTable();
+  return std::exchange(edits_, {});
+}
+
+std::string_view UserDeltaReader::TakeBytes(size_t size) {
+  SNAPKNN_CHECK(size <= input_.size());
+  const std::string_view bytes(input_.data(), size);
+  input_.remove_prefix(size);
+  return bytes;
+}
+
+UserEdit UserDeltaReader::ReadEdit(std::pmr::monotonic_buffer_resource& arena) {
+  auto header = LoadValue<EditHeader>(TakeBytes(sizeof(EditHeader)));
+  if (header.flags == kIdTableFlags) {
+    item_ids_ = TakeBytes(header.user_id * sizeof(uint64_t));
+    header = LoadValue<EditHeader>(TakeBytes(sizeof(EditHeader)));
+  }
+  const auto take_field = [&](uint8_t flag, size_t size) {
+    return TakeBytes((header.flags & flag) != 0 ? size : 0);
+  };
+  UserEdit edit{.user_id = header.user_id, .state = static_cast<UserState>(header.flags & kStateMask)};
+  edit.bounds = take_field(kHasBounds, kBoundsBytes);
+  edit.hot_bound = take_field(kHasHotBound, sizeof(Neighbor));
+  edit.vector = take_field(kHasVector, dimension_ * sizeof(float));
+  edit.removed_indices = DecodeIndices(TakeBytes(header.removed_count * sizeof(uint16_t)), arena);
+  if ((header.flags & kIsPacked) == 0) {
+    edit.added_entries = TakeBytes(header.added_count * sizeof(Neighbor));
+    return edit;
+  }
+  const auto value_count = LoadValue<uint16_t>(TakeBytes(sizeof(uint16_t)));
+  edit.added_indices = DecodeIndices(TakeBytes(value_count * sizeof(uint16_t)), arena);
+  edit.added_entries = ReadPackedEntries(header.added_count, arena);
+  return edit;
+}
+
+std::string_view UserDeltaReader::ReadPackedEntries(size_t count, std::pmr::memory_resource& arena) {
+  const std::string_view item_indices = TakeBytes(count * sizeof(uint16_t));
+  uint64_t key = ToggleOrderedBits(LoadValue<uint64_t>(TakeBytes(sizeof(double))));
+  const size_t bit_count = LoadValue<uint8_t>(TakeBytes(1));
+  const std::string_view increases = TakeBytes(((count - 1) * bit_count + 7) / 8);
+  const std::span entries(std::pmr::polymorphic_allocator<Neighbor>(&arena).allocate(count), count);
+  for (size_t rank = 0; rank < count; ++rank) {
+    if (rank > 0) key += LoadBits(increases, (rank - 1) * bit_count, bit_count);
+    const size_t item_index = LoadValue<uint16_t>(item_indices, rank);
+    SNAPKNN_CHECK(item_index < item_ids_.size() / sizeof(uint64_t));
+    entries[rank] = {std::bit_cast<double>(ToggleOrderedBits(key)),
+                     LoadValue<uint64_t>(item_ids_, item_index)};
+  }
+  return ViewBytes(entries);
 }
 
 std::string_view ViewBounds(const NeighborList& list) {

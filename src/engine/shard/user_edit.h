@@ -1,6 +1,8 @@
 // A change to one user. The same encoding serves replication, deltas and checkpoints.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstdint>
 #include <memory_resource>
 #include <string>
@@ -25,39 +27,81 @@ struct UserEdit {
   std::string_view vector;           // The new vector, or empty.
   std::string_view removed_indices;  // Ascending uint16 indices into the old list.
   std::string_view added_entries;    // Ascending Neighbor values.
+  std::string_view hot_bound;      // In place of `bounds`: the new hot bound of a ball that stays, or empty.
+  std::string_view added_indices;  // The uint16 index of each added entry in the new list, or empty.
 
   size_t GetRemovedCount() const { return removed_indices.size() / sizeof(uint16_t); }
   size_t GetAddedCount() const { return added_entries.size() / sizeof(Neighbor); }
 
+  // Omits added_indices, so that the edit needs no ID table.
   void AppendTo(std::string& delta) const;
-
-  // Decodes the edit at `input`, which must be intact, and advances `input` past it. The views point into the
-  // input or into `arena`.
-  static UserEdit DecodeEdit(const char*& input, uint32_t dimension,
-                             std::pmr::monotonic_buffer_resource& arena);
 };
 
-// The removed_indices and the added_entries of an edit.
+// Collects the edits of one delta. An edit with added_indices is *packed*: it names its items by their index
+// in the delta's ID table, which the fans of a burst share, and its distances by their differences.
+class UserDeltaWriter {
+ public:
+  size_t GetSize() const { return edits_.size() + item_ids_.size() * sizeof(uint64_t); }
+  void AddEdit(const UserEdit& edit);
+  // Returns the delta and starts a new one. Deltas may be concatenated.
+  std::string TakeDelta();
+
+ private:
+  void AppendItemIndices(std::string_view entries);
+  // Moves the ID table to its position in edits_, before the first edit that uses it.
+  void CloseTable();
+
+  std::string edits_;
+  size_t table_offset_ = 0;
+  std::vector<uint64_t> item_ids_;
+  absl::flat_hash_map<uint64_t, uint16_t> item_indices_;
+};
+
+// Decodes the edits of an intact delta. A copy continues from the same edit.
+class UserDeltaReader {
+ public:
+  UserDeltaReader(std::string_view delta, uint32_t dimension) : input_(delta), dimension_(dimension) {}
+
+  bool HasEdit() const { return !input_.empty(); }
+  // The views of the result point into the delta or into `arena`.
+  UserEdit ReadEdit(std::pmr::monotonic_buffer_resource& arena);
+
+ private:
+  std::string_view TakeBytes(size_t size);
+  std::string_view ReadPackedEntries(size_t count, std::pmr::memory_resource& arena);
+
+  std::string_view input_;
+  std::string_view item_ids_;
+  uint32_t dimension_;
+};
+
+// The removed_indices, the added_entries and the added_indices of an edit.
 struct ListDifference {
   // `old_list` is a NeighborList or a ListView of `old_size` entries. It is not read if `entries` is empty.
   template <typename List>
   ListDifference(const List& old_list, uint16_t old_size, std::span<const Neighbor> entries) {
     removed_indices.reserve(old_size);
     added_entries.reserve(entries.size());
+    added_indices.reserve(entries.size());
     auto next = entries.begin();
+    const auto add_entry = [&] {
+      added_indices.push_back(next - entries.begin());
+      added_entries.push_back(*next++);
+    };
     for (uint16_t index = 0; index < old_size; ++index) {
-      while (next != entries.end() && *next < old_list.GetEntry(index)) added_entries.push_back(*next++);
+      while (next != entries.end() && *next < old_list.GetEntry(index)) add_entry();
       if (next != entries.end() && *next == old_list.GetEntry(index)) {
         ++next;
       } else {
         removed_indices.push_back(index);
       }
     }
-    added_entries.insert(added_entries.end(), next, entries.end());
+    while (next != entries.end()) add_entry();
   }
 
   std::vector<uint16_t> removed_indices;
   std::vector<Neighbor> added_entries;
+  std::vector<uint16_t> added_indices;
 };
 
 // Returns the bytes of list.ball and list.hot_bound.

@@ -4,8 +4,8 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/probe.h"
 #include "engine/rows/vector_growth.h"
-#include "engine/shard/list_patch.h"
 
 namespace snapknn::engine {
 namespace {
@@ -28,11 +28,7 @@ UserShard::UserShard(row_store::RowCache& cache, uint32_t dimension, uint32_t k,
                 .erases_freed_rows = true,
                 .keeps_ids_dense = false,
                 .loss_flag = &has_lost_rows_}),
-      patches_(cache, ListPatch::kBytes,
-               {.priority = row_store::Priority::kHigh,
-                .erases_freed_rows = true,
-                .keeps_ids_dense = false,
-                .loss_flag = &has_lost_rows_}),
+      patches_(cache, &has_lost_rows_),
       lists_(cache, &has_lost_rows_),
       oldest_round_(oldest_round) {}
 
@@ -98,7 +94,7 @@ PinnedList UserShard::ReadPatchedList(const UserVersion& version) const {
   const row_store::RowReference patch = patches_.ReadRow(version.patch_row);
   std::vector<std::byte> buffer;
   const ListView list =
-      patch.GetData<ListPatch>()->ApplyEdits({base_row.GetData(), version.list_row.GetBytes()}, buffer);
+      ListPatch(patch.GetData()).ApplyEdits({base_row.GetData(), version.list_row.GetBytes()}, buffer);
   return {list, {}, std::move(buffer)};
 }
 
@@ -141,7 +137,7 @@ void UserShard::BeginRound(uint64_t round, uint64_t published_round, size_t delt
 }
 
 void UserShard::CloseDelta() {
-  if (!open_delta_.empty()) changes_.deltas.push_back(buffers_.StoreBytes(std::exchange(open_delta_, {})));
+  if (open_delta_.GetSize() > 0) changes_.deltas.push_back(buffers_.StoreBytes(open_delta_.TakeDelta()));
 }
 
 UserShard::Changes UserShard::TakeChanges() {
@@ -176,7 +172,8 @@ bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk, c
   displaced_count = std::min<size_t>({displaced_count, k_, user.list_size});
   const SizedRow row = user.list_row;
   const bool is_spilled = row.IsAllocated() && !lists_.GetStore(row).IsResident(row.id);
-  const bool is_small = edit.state == user.state && edit.bounds.empty() && edit.vector.empty() &&
+  const bool keeps_ball = edit.state == user.state && edit.bounds.empty() && edit.vector.empty();
+  const bool is_small = keeps_ball && edit.hot_bound.empty() &&
                         std::max(edit.GetRemovedCount(), edit.GetAddedCount()) <= kMaxInPlaceEntryCount;
   const bool fits_row = row.GetBytes() >= GetListBytes(list_size) &&
                         row.GetBytes() <= GetListBytes(list_size * 9 / 8 + kMaxSpareEntryCount);
@@ -184,9 +181,11 @@ bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk, c
   const auto is_beyond_dense_rows = [&] {
     return row.id > lists_.GetStore(row).GetRowCount() * 17 / 16 + kMinHoleCount;
   };
+  // A large edit whose list may be read makes that list resident instead.
+  const bool may_patch = is_spilled && keeps_ball && (is_small || !may_read_disk);
   if (is_small && !is_spilled && fits_row && !user.HasPatch() && !is_beyond_dense_rows()) {
     EditInPlace(slot, edit);
-  } else if (!(is_small && is_spilled && TryEditPatch(slot, edit, list_size))) {
+  } else if (!(may_patch && TryEditPatch(slot, edit, list_size))) {
     if (is_spilled && edit.state == UserState::kReady && !may_read_disk) return false;
     EditCopy(slot, edit, list_size, old_list);
   }
@@ -196,10 +195,12 @@ bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk, c
 
 bool UserShard::TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size) {
   UserVersion next = users_[slot];
-  ListPatch patch =
-      next.HasPatch() ? *patches_.ReadRow(next.patch_row).GetData<ListPatch>() : ListPatch(next.list_size);
-  if (!patch.TryAddEdit(edit)) return false;
-  next.patch_row = patches_.AddRow(std::as_bytes(std::span(&patch, 1)));
+  const row_store::RowReference row =
+      next.HasPatch() ? patches_.ReadRow(next.patch_row) : row_store::RowReference();
+  const ListPatch patch = next.HasPatch() ? ListPatch(row.GetData()) : ListPatch(next.list_size);
+  if (!patch.EncodeEdit(edit, patch_buffer_)) return false;
+  next.patch_row = patches_.AddRow(patch_buffer_);
+  if (!next.HasPatch()) return false;
   next.list_size = list_size;
   AddVersion(slot, next, LookupEffect::kUnknown);
   return true;
@@ -259,12 +260,17 @@ void UserShard::EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size, co
     const PinnedList old_list = ReadListUnlessKnown(slot, known_list);
     ListEditor list = CreateBufferedList(list_size + kMinSpareEntryCount);
     if (edit.bounds.empty()) {
-      list.SetBounds(old_list.GetBall(), old_list.GetHotBound());
+      list.SetBounds(old_list.GetBall(),
+                     edit.hot_bound.empty() ? old_list.GetHotBound() : LoadValue<Neighbor>(edit.hot_bound));
     } else {
       list.SetBounds(LoadValue<Neighbor>(edit.bounds, 0), LoadValue<Neighbor>(edit.bounds, 1));
     }
     list.CopyEntries(old_list, edit.removed_indices);
-    list.AddEntries(edit.added_entries);
+    if (edit.added_indices.empty()) {
+      list.AddEntries(edit.added_entries);
+    } else {
+      list.InsertEntries(edit.added_entries, edit.added_indices);
+    }
     next.list_row = lists_.AddRow(row_buffer_);
     GrowVector(bound_checksums_, size_t{next.list_row.size_class} + 1);
     std::vector<index::RowChecksum>& checksums = bound_checksums_[next.list_row.size_class];
@@ -303,10 +309,10 @@ void UserShard::FreeRows(RetiredRows& rows) {
 
 void UserShard::EditUser(Slot slot, const UserEdit& edit, const ListView* old_list) {
   vectors_.GetCache().RequireCapacity();
-  const size_t old_delta_bytes = open_delta_.size();
-  edit.AppendTo(open_delta_);
-  if (edit.state == UserState::kReady) metered_delta_bytes_ += open_delta_.size() - old_delta_bytes;
-  if (open_delta_.size() >= delta_bytes_) CloseDelta();
+  const size_t old_delta_bytes = open_delta_.GetSize();
+  open_delta_.AddEdit(edit);
+  if (edit.state == UserState::kReady) metered_delta_bytes_ += open_delta_.GetSize() - old_delta_bytes;
+  if (open_delta_.GetSize() >= delta_bytes_) CloseDelta();
   ApplyEditWithPostings(slot, edit, old_list);
 }
 
@@ -327,7 +333,8 @@ void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list
   // Unless the user stays ready, the whole list is replaced, and its entries need not be compared.
   const bool stays_ready = user.state == UserState::kReady && state == UserState::kReady;
   const PinnedList old_list = stays_ready ? ReadListUnlessKnown(slot, known_list) : PinnedList();
-  const auto [removed_indices, added_entries] = ListDifference(old_list, user.list_size, list.entries);
+  const auto [removed_indices, added_entries, added_indices] =
+      ListDifference(old_list, user.list_size, list.entries);
 
   const bool has_same_ball = stays_ready ? list.ball == old_list.GetBall()
                                          : user.state != UserState::kReady && state != UserState::kReady;
@@ -339,10 +346,14 @@ void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list
   }
   if (!has_same_ball && user.state == UserState::kReady) changes_.removed_ball_ids.push_back(user.id);
   if (!has_same_ball && state == UserState::kReady) changes_.new_ball_slots.push_back(slot);
-  EditUser(slot,
-           {user.id, state, has_same_bounds ? "" : ViewBounds(list), vector, ViewBytes(removed_indices),
-            ViewBytes(added_entries)},
-           stays_ready ? &old_list : nullptr);
+  UserEdit edit{user.id, state, {}, vector, ViewBytes(removed_indices), ViewBytes(added_entries)};
+  if (!has_same_bounds && !has_same_ball) edit.bounds = ViewBounds(list);
+  if (!has_same_bounds && has_same_ball) {
+    edit.hot_bound = ViewBytes(std::span(&list.hot_bound, 1));
+    // These are the entries of a burst, which many users share.
+    if (added_entries.size() > kMaxInPlaceEntryCount) edit.added_indices = ViewBytes(added_indices);
+  }
+  EditUser(slot, edit, stays_ready ? &old_list : nullptr);
 }
 
 void UserShard::SetList(Slot slot, const NeighborList& list, const ListView* old_list) {
@@ -365,35 +376,39 @@ void UserShard::ApplyDelta(std::string_view delta) {
   constexpr size_t kBatchSize = 256;
   std::vector<UserEdit> edits;
   std::array<Slot, kBatchSize> slots;
-  std::array<const char*, kBatchSize> inputs;
+  std::vector<UserDeltaReader> inputs;
   // The edits that need the disk, and the later edits of their users, run last with overlapping reads. A
   // reverse table needs the removed entries, so with one, any edit may need the disk.
   SlotSet postponed_set;
   std::vector<Slot> postponed_slots;
-  std::vector<const char*> postponed_inputs;
-  for (const char* input = delta.data(); input < delta.data() + delta.size(); edits.clear()) {
+  std::vector<UserDeltaReader> postponed_inputs;
+  bool has_patched_burst = false;
+  for (UserDeltaReader reader(delta, dimension_); reader.HasEdit(); edits.clear(), inputs.clear()) {
     std::pmr::monotonic_buffer_resource arena;
-    while (edits.size() < kBatchSize && input < delta.data() + delta.size()) {
-      inputs[edits.size()] = input;
-      PrefetchSlot(edits.emplace_back(UserEdit::DecodeEdit(input, dimension_, arena)).user_id);
+    while (edits.size() < kBatchSize && reader.HasEdit()) {
+      inputs.push_back(reader);
+      PrefetchSlot(edits.emplace_back(reader.ReadEdit(arena)).user_id);
     }
     for (size_t index = 0; index < edits.size(); ++index) slots[index] = FindOrAddSlot(edits[index].user_id);
+    PrefetchSpilledPatches({slots.data(), edits.size()});
     for (size_t index = 0; index < edits.size(); ++index) {
       PrefetchAhead({slots.data(), edits.size()}, index, UINT32_MAX);
       vectors_.GetCache().RequireCapacity();
       if (!reverse_table_.IsBuilt() && !postponed_set.ContainsSlot(slots[index]) &&
-          ApplyEdit(slots[index], edits[index], /*may_read_disk=*/false))
+          ApplyEdit(slots[index], edits[index], /*may_read_disk=*/false)) {
+        has_patched_burst |= !edits[index].added_indices.empty() && users_[slots[index]].HasPatch();
         continue;
+      }
       postponed_set.AddSlot(slots[index]);
       postponed_slots.push_back(slots[index]);
       postponed_inputs.push_back(inputs[index]);
     }
   }
+  if (has_patched_burst) CountProbe("burst_entries_patched");
   VisitSlots(postponed_slots, [&](size_t index) {
     vectors_.GetCache().RequireCapacity();
     std::pmr::monotonic_buffer_resource arena;
-    ApplyEditWithPostings(postponed_slots[index],
-                          UserEdit::DecodeEdit(postponed_inputs[index], dimension_, arena));
+    ApplyEditWithPostings(postponed_slots[index], postponed_inputs[index].ReadEdit(arena));
   });
 }
 

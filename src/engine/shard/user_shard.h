@@ -13,6 +13,7 @@
 #include "base/scheduling.h"
 #include "engine/rows/buffer_store.h"
 #include "engine/rows/slot_set.h"
+#include "engine/shard/list_patch.h"
 #include "engine/shard/reverse_table.h"
 #include "engine/shard/undo_log.h"
 #include "index/row_checksum.h"
@@ -167,6 +168,7 @@ class UserShard {
   }
   PinnedList ReadPatchedList(const UserVersion& version) const;
   void PrefetchSpilledLists(std::span<const Slot> slots, uint64_t round = UINT64_MAX) const;
+  void PrefetchSpilledPatches(std::span<const Slot> slots) const;
 
   // Starts to load the users and the resident lists that follow slots[index] into the CPU's cache.
   void PrefetchAhead(std::span<const Slot> slots, size_t index, size_t list_bytes) const;
@@ -199,7 +201,7 @@ class UserShard {
   const uint32_t k_;
   std::atomic<bool> has_lost_rows_ = false;
   row_store::RowStore vectors_;
-  row_store::RowStore patches_;
+  PatchStore patches_;
   SizeClassStore lists_;
   // By vector row, and by size class and list row. No edit changes the bounds within a list row.
   std::vector<index::RowChecksum> vector_checksums_;
@@ -229,9 +231,10 @@ class UserShard {
   std::list<UndoLog> undo_logs_;
   ReverseTable reverse_table_;
   Changes changes_;
-  std::string open_delta_;
+  UserDeltaWriter open_delta_;
   BufferStore buffers_;
   std::vector<std::byte> row_buffer_;
+  std::string patch_buffer_;
 };
 
 template <typename Visitor>

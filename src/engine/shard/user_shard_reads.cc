@@ -97,6 +97,14 @@ void UserShard::PrefetchSpilledLists(std::span<const Slot> slots, uint64_t round
   std::ranges::transform(slots, rows.begin(),
                          [&](Slot slot) { return PastVersion(users_[slot], round).GetListRow(); });
   lists_.PrefetchSpilledRows(rows);
+  PrefetchSpilledPatches(slots);
+}
+
+void UserShard::PrefetchSpilledPatches(std::span<const Slot> slots) const {
+  if (!lists_.MayHaveSpilledRows()) return;
+  std::vector<row_store::RowId> rows(slots.size());
+  std::ranges::transform(slots, rows.begin(), [&](Slot slot) { return users_[slot].patch_row; });
+  patches_.PrefetchSpilledRows(rows);
 }
 
 std::string UserShard::ReadVector(const UserView& user) const {
@@ -158,8 +166,7 @@ void UserShard::ReadResidentUsers(std::span<const Query> queries,
                                              query.prefetch_count * sizeof(uint64_t));
   });
   run_stage([](const UserShard& shard, const Query&, Read& read) {
-    const auto read_row = [&](const row_store::RowStore& rows, row_store::RowId id,
-                              row_store::RowReference& reference) {
+    const auto read_row = [&](const auto& rows, row_store::RowId id, row_store::RowReference& reference) {
       if (auto resident_row = rows.ReadRowIfResident(id)) {
         reference = *std::move(resident_row);
       } else {

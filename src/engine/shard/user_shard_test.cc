@@ -59,6 +59,7 @@ void EditRandomUser(std::mt19937& generator, UserShard& shard, Model& model) {
     model[id].state = UserState::kReady;
     list.entries.assign(entries.begin(), entries.end());
     if (is_large) list.ball = {9.0 + generator() % 2, 0};
+    if (is_large || generator() % 8 == 0) list.hot_bound = {1.0 * (generator() % 9), 0};
     shard.SetList(*shard.FindSlot(id), list);
   }
 }
@@ -200,6 +201,44 @@ TEST_F(UserShardTest, ReplacesASpilledListThatTheCallerHasReadWithoutAnotherRead
   shard.SetList(slot, new_list, &old_list);
   EXPECT_EQ(cache_.GetStatistics().file_read_row_count, read_count + 1);
   EXPECT_TRUE(shard.ReadList(slot).CopyList() == new_list);
+}
+
+TEST_F(UserShardTest, BackupAppliesABurstAndItsTakedownWithoutReadingSpilledLists) {
+  row_store::RowCache backup_cache(std::make_unique<row_store::MemoryScratchFile>(), 1024);
+  UserShard primary(cache_, kDimension, kK, 0);
+  UserShard backup(backup_cache, kDimension, kK, 0);
+  NeighborList list{.ball = {100, 0}};
+  for (uint64_t id = 0; id < 80; ++id) list.entries.push_back({1.0 * id, id});
+  uint64_t round = 0;
+  const auto replicate_list = [&] {
+    ++round;
+    for (UserShard* shard : {&primary, &backup}) shard->BeginRound(round, round - 1);
+    for (uint64_t id = 0; id < kUserCount; ++id) {
+      if (round == 1) primary.PutUser(id, std::vector<float>(kDimension));
+      primary.SetList(*primary.FindSlot(id), list);
+    }
+    for (const Buffer& delta : primary.TakeChanges().deltas) backup.ApplyDelta(*delta.ReadBytes());
+  };
+  replicate_list();
+  backup_cache.RebalanceChunks();
+  backup_cache.SetBudget(0);
+  backup_cache.SetBudget(1 << 30);
+
+  for (uint64_t id = 100; id < 158; ++id) list.entries.push_back({0.5 + id / 64.0 + 1e-3, id});
+  list.hot_bound = list.entries.back();
+  std::ranges::sort(list.entries);
+  replicate_list();
+  const NeighborList burst_list = list;
+  list.entries.insert(list.entries.begin() + 1, {0.5, 99});
+  list.entries.pop_back();
+  replicate_list();
+  std::erase_if(list.entries, [](const Neighbor& entry) { return entry.item_id >= 100; });
+  list.hot_bound = kUnbounded;
+  replicate_list();
+  EXPECT_EQ(backup_cache.GetStatistics().file_read_row_count, 0);
+  EXPECT_TRUE(ReadAllUsers(backup, 2).at(7).list == burst_list);
+  EXPECT_TRUE(ReadAllUsers(backup, 4).at(7).list == list);
+  EXPECT_GT(backup_cache.GetStatistics().file_read_row_count, 0);
 }
 
 TEST_F(UserShardTest, AbortsARoundWhoseRowsCannotBeSpilled) {

@@ -14,7 +14,7 @@ namespace snapknn::engine {
 
 void UserShard::AbortRound(uint64_t round) {
   // TakeChanges would store the open delta, which throws if the row cache has no capacity.
-  open_delta_.clear();
+  open_delta_ = {};
   changes_ = {};
   if (undo_logs_.empty() || undo_logs_.back().round != round) return;
   std::vector<Slot> slots;

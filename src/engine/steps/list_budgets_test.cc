@@ -71,8 +71,8 @@ class ListBudgetsTest : public testing::Test {
     std::pmr::monotonic_buffer_resource arena;
     for (const PendingSegment& segment : merger.TakeSegments()) {
       const std::string& edits = segment.sections.at(0).contents;
-      for (const char* input = edits.data(); input < edits.data() + edits.size();)
-        entry_count += UserEdit::DecodeEdit(input, kSpace.dimension, arena).GetAddedCount();
+      for (UserDeltaReader reader(edits, kSpace.dimension); reader.HasEdit();)
+        entry_count += reader.ReadEdit(arena).GetAddedCount();
     }
     return entry_count;
   }
