@@ -188,6 +188,7 @@ Task<> Coordinator::RunEpochs() {
 void Coordinator::StartBackgroundWork() {
   SpawnWork([this] { return schedule_.RunSchedule(); });
   SpawnWork([this] { return repair_.RunRepairs(); });
+  SpawnWork([this] { return compactions_.RunJobs(); });
   SpawnWork([this] { return sequencer_.RunTrimming(); });
 }
 
@@ -380,7 +381,7 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   if (!state_.topology) co_return status;
   capacity_.DescribeHeadroom(sequencer_.GetBacklog(), status);
   domains_.DescribeDomains(status);
-  erasure_.DescribeDelay(status);
+  compactions_.DescribeErasureDelay(status);
   repair_.DescribeCollectionDelays(status);
   if (std::ranges::count(status.drained_nodes(), status.coordinator()) > 0) {
     status.add_problems(fmt::format(

@@ -7,7 +7,7 @@
 #include "coordinator/membership/term_announcer.h"
 #include "coordinator/rounds/epoch_starter.h"
 #include "coordinator/rounds/round_driver.h"
-#include "coordinator/segments/erasure_scheduler.h"
+#include "coordinator/segments/compaction_scheduler.h"
 #include "coordinator/segments/retention_policy.h"
 #include "coordinator/state/upgrade_gate.h"
 #include "coordinator/status.h"
@@ -91,11 +91,9 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   SegmentRepair repair_{term_, state_, phases_, membership_, rpc_};
   RetentionPolicy retention_{term_, state_, capacity_};
   BackgroundWork background_{term_, state_};
-  Checkpointer checkpointer_{term_, state_, capacity_, rpc_, steps_, background_};
-  DeltaPacker packer_{term_, state_, capacity_, rpc_, background_};
-  ErasureScheduler erasure_{term_, state_, membership_, checkpointer_};
-  SpaceReclaimer reclaimer_{term_,         state_,     sequencer_.GetBacklog(), capacity_, retention_,
-                            checkpointer_, background_};
+  RoundSpaceGate space_gate_{term_, state_, sequencer_.GetBacklog(), capacity_};
+  CompactionScheduler compactions_{term_,       state_, membership_, capacity_,  retention_,
+                                   space_gate_, rpc_,   steps_,      background_};
   Replanner replanner_{term_, state_, membership_, capacity_, steps_, segment_client_};
   QuarantinePolicy quarantines_{term_.GetConfig().failure_timeout, membership_};
   HealthMonitor health_{term_, state_, phases_, steps_, membership_, quarantines_, rpc_};
@@ -106,23 +104,10 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
                          repair_, replanner_, health_, domains_, capacity_};
   RoundRunner rounds_{term_,      state_,    phases_,    membership_,    steps_,
                       sequencer_, schedule_, replanner_, segment_client_};
-  RoundDriver driver_{term_,
-                      state_,
-                      phases_,
-                      steps_,
-                      sequencer_,
-                      schedule_,
-                      capacity_,
-                      retention_,
-                      background_,
-                      checkpointer_,
-                      packer_,
-                      erasure_,
-                      reclaimer_,
-                      replanner_,
-                      recovery_,
-                      rounds_,
-                      std::bind_front(&Coordinator::SpawnWork, this)};
+  RoundDriver driver_{
+      term_,        state_,     phases_,    steps_,      sequencer_,
+      schedule_,    capacity_,  retention_, background_, space_gate_,
+      compactions_, replanner_, recovery_,  rounds_,     std::bind_front(&Coordinator::SpawnWork, this)};
   StatusReporter status_{term_, state_, phases_, membership_, steps_, repair_, recovery_};
   DownNodeProber down_nodes_{term_, state_, membership_, rpc_};
   TermAnnouncer announcer_{term_.GetRuntime(), state_, membership_, rpc_};

@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include "coordinator/placement/placement.h"
+#include "coordinator/segments/delta_run_plan.h"
 #include "testing/mock_cluster.h"
 
 namespace snapknn::coordinator {

@@ -296,12 +296,13 @@ Task<> Engine::ReclaimVersions() {
   });
 }
 
-// The coordinator advances the GC generation only while it awaits no checkpoint. Readers that remain, because
-// their step was lost or has failed, would keep the old versions of their shards.
+// The coordinator closes a GC generation only once it awaits no checkpoint of it. Readers that remain,
+// because their step was lost or has failed, would keep the old versions of their shards.
 Task<> Engine::DropAbandonedReaders() {
   co_await state_lock_.RunExclusively(StateLock::Priority::kBackground, [this]() -> Task<> {
     state_lock_.AssertHeld();
-    if (checkpoint_readers_.empty() || checkpoint_gc_generation_ == publication_.gc_generation()) co_return;
+    if (checkpoint_readers_.empty() || checkpoint_gc_generation_ + 1 >= publication_.gc_generation())
+      co_return;
     CountProbe("checkpoint_readers_abandoned");
     checkpoint_readers_.clear();
     co_await ReclaimVersions();

@@ -185,15 +185,16 @@ TEST_P(SmallDisksTest, PublishesPendingCutoffsThatEachReplaceAllLists) {
 }
 
 // Without a schedule, a round starts a second after each write.
-TEST_P(SmallDisksTest, PublishesAfterRoundsWithoutSnapshotsHaveFilledTheCluster) {
+TEST_P(SmallDisksTest, AcceptsWritesAndPublishesAlthoughRoundsWithoutSnapshotsFillTheDisks) {
   LoadRows(kUserCount, 2000);
   SetCapacityUsed(0.5);
-  std::string result = "OK";
-  for (; result == "OK" && first_live_id_ > kLayerSize; AdvanceTime(3s)) {
-    result = DescribeResult(RunCall(SendWrite(0, CreateItemWrite(first_live_id_ - kLayerSize, kLayerSize))));
-    if (result == "OK") first_live_id_ -= kLayerSize;
+  // Only low disk space causes compactions here. The loop ends after two for each shard.
+  const uint64_t end_count = GetProbeCounts()["shard_compacted"] + 2 * scenario_.config.shard_count;
+  for (; GetProbeCounts()["shard_compacted"] < end_count; AdvanceTime(3s)) {
+    ASSERT_GT(first_live_id_, kLayerSize);
+    first_live_id_ -= kLayerSize;
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, CreateItemWrite(first_live_id_, kLayerSize)))), "OK");
   }
-  EXPECT_THAT(result, HasSubstr("BUSY not enough disk space"));
   for (int count = 0; count < 3; ++count) {
     ExpireLayer();
     TakeCutoff();

@@ -31,7 +31,7 @@ Let M be the longest list: k plus two reserves of ordinary entries, and k plus a
 4. **A compaction needs bounded room.** A round's segment has only shards of one primary, and the merged form of a shard is no larger than what it replaces. Compacting shards that share segments one after the other
    (`coordinator/capacity/compaction_plan.cc`) therefore needs a share s of the compacted size: two nodes' shards, and at least an eighth.
 5. **Admission** requires P + W + s (P + W), times the copies, plus the scratch files of such a round, to fit into 95% of the disks less one node or [domain](../placement/lost-domain-stops-inserts.md) (`Capacity::GetDiskDemand`).
-6. **A round starts** only if W + s (P + W) is free (`coordinator/segments/space_reclaimer.cc`).
+6. **A round starts** only if W + s (P + W) is free (`coordinator/segments/round_space_gate.cc`).
 
 By 3 and 6, every round fits, and leaves the room of 4. If the next round lacks its room, the old pins end and compactions run, which by 4 can finish. They need no snapshot. By 2 and 5, the round then has its room.
 By induction, all pending snapshots are published. After two further snapshots, A, B and C are equal, and the checkpoints return to the live size.

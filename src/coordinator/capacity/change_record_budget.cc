@@ -15,13 +15,27 @@ uint64_t EstimateMemoryBytes(const pb::ChangeRecord& record) {
 
 }  // namespace
 
-Duration ChangeRecordBudget::GetNextSnapshotTime() const {
+ChangeRecordBudget::Delay ChangeRecordBudget::GetSnapshotDelay() const {
+  if (disk_delay_end_ >= GetMemoryDelayEnd())
+    return {disk_delay_end_,
+            "disk space for the records of KNN.CHANGES: take fewer snapshots, or raise --disk-limit"};
+  return {GetMemoryDelayEnd(),
+          "memory for the records of KNN.CHANGES: take fewer snapshots, or raise --memory-limit"};
+}
+
+void ChangeRecordBudget::RecordRound(Duration start_time, const Backlog& backlog) {
+  disk_delay_end_ = start_time + capacity_.ComputeSnapshotDelay(
+                                     capacity_.GetChangeRecordBytes() - observed_disk_bytes_, backlog);
+}
+
+Duration ChangeRecordBudget::GetMemoryDelayEnd() const {
   if (used_bytes_ <= budget_bytes_ / 2) return newest_record_time_;
   const double share = 2.0 * records_.back().byte_count / budget_bytes_;
   return newest_record_time_ + std::chrono::ceil<Duration>(share * kRetentionPeriod);
 }
 
 void ChangeRecordBudget::ObserveRecords(Duration now) {
+  observed_disk_bytes_ = capacity_.GetChangeRecordBytes();
   const auto& rows = state_.changes.rows;
   for (auto row = records_.empty() ? rows.begin() : rows.upper_bound(records_.back().snapshot);
        row != rows.end(); ++row) {

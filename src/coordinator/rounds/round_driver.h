@@ -1,13 +1,10 @@
-// Decides when rounds, replans, checkpoints, delta runs, erasure and trims run within an epoch.
+// Decides when rounds, replans and trims run within an epoch.
 #pragma once
 
 #include "coordinator/capacity/change_record_budget.h"
 #include "coordinator/rounds/epoch_starter.h"
 #include "coordinator/rounds/round.h"
-#include "coordinator/segments/delta_packer.h"
-#include "coordinator/segments/erasure_scheduler.h"
-#include "coordinator/segments/retention_policy.h"
-#include "coordinator/segments/space_reclaimer.h"
+#include "coordinator/segments/compaction_scheduler.h"
 
 namespace snapknn::coordinator {
 
@@ -18,9 +15,9 @@ class RoundDriver {
 
   RoundDriver(Term& term, const ClusterState& state, PhaseTracker& phases, StepCaller& steps,
               Sequencer& sequencer, const SnapshotSchedule& schedule, const Capacity& capacity,
-              RetentionPolicy& retention, BackgroundWork& background, Checkpointer& checkpointer,
-              DeltaPacker& packer, ErasureScheduler& erasure, SpaceReclaimer& reclaimer, Replanner& replanner,
-              EpochStarter& recovery, RoundRunner& rounds, WorkSpawner spawn_work)
+              RetentionPolicy& retention, BackgroundWork& background, RoundSpaceGate& space_gate,
+              CompactionScheduler& compactions, Replanner& replanner, EpochStarter& recovery,
+              RoundRunner& rounds, WorkSpawner spawn_work)
       : term_(term),
         state_(state),
         phases_(phases),
@@ -30,10 +27,8 @@ class RoundDriver {
         capacity_(capacity),
         retention_(retention),
         background_(background),
-        checkpointer_(checkpointer),
-        packer_(packer),
-        erasure_(erasure),
-        reclaimer_(reclaimer),
+        space_gate_(space_gate),
+        compactions_(compactions),
         replanner_(replanner),
         recovery_(recovery),
         rounds_(rounds),
@@ -43,17 +38,24 @@ class RoundDriver {
   Task<> DriveRounds();
 
  private:
+  struct RoundStart {
+    Duration time;  // Duration::min() for now, and Duration::max() if only an event can start the round.
+    // The status shows these two until then.
+    Phase phase = Phase::kIdle;
+    std::string wait_reason = {};
+  };
+
   bool IsSnapshotDue() const;
-  // Returns when the next round should start, or Duration::max() if there is nothing to do.
-  Duration GetNextRoundTime() const;
+  // Returns when the cutoffs and the backlog need a round, or Duration::max() if there is nothing to do.
+  Duration GetRoundDueTime() const;
+  // Returns when the next round starts, and why not earlier. If that is now, the caller must start it.
+  RoundStart ScheduleRound(bool can_store);
   Task<> RunRound();
-  // Tells the nodes of the commit, and has the primaries of `checkpoint_shards` take checkpoints.
-  Task<> ApplyCommit(std::vector<uint32_t> checkpoint_shards);
+  // Tells the nodes of the commit, and has the primaries of `checkpoints` take checkpoints.
+  Task<> ApplyCommit(CompactionScheduler::CheckpointJob checkpoints);
   Duration GetGcInterval() const;
-  bool IsGcGenerationExpired() const;
   bool IsGcDue() const;
   bool IsTrimDue() const;
-  void StartDeltaRuns();
   Task<> TrimMetadata();
 
   Term& term_;
@@ -65,10 +67,8 @@ class RoundDriver {
   const Capacity& capacity_;
   RetentionPolicy& retention_;
   BackgroundWork& background_;
-  Checkpointer& checkpointer_;
-  DeltaPacker& packer_;
-  ErasureScheduler& erasure_;
-  SpaceReclaimer& reclaimer_;
+  RoundSpaceGate& space_gate_;
+  CompactionScheduler& compactions_;
   Replanner& replanner_;
   EpochStarter& recovery_;
   RoundRunner& rounds_;
@@ -82,9 +82,7 @@ class RoundDriver {
   Duration last_gc_time_ =
       term_.GetTime() - std::max<Duration>(GetGcInterval() - term_.GetConfig().failure_timeout, 0s);
   Duration last_trim_time_ = last_gc_time_;
-  uint64_t trimmed_compaction_count_ = 0;  // Checkpointer::GetCompactionCount at the last TrimMetadata.
-  Duration next_snapshot_time_{};          // Until then, no round starts for a pending snapshot.
-  ChangeRecordBudget change_record_budget_{state_, term_.GetTuning().change_record_memory_bytes};
+  ChangeRecordBudget change_record_budget_{state_, capacity_, term_.GetTuning().change_record_memory_bytes};
   CostEstimator cost_estimator_;
   std::optional<RoundSample> round_sample_;  // Of the last round, until TrimMetadata stores it.
 };

@@ -21,6 +21,11 @@ void BackgroundWork::CancelWork() {
   if (stop_.request_stop()) term_.GetChangeSignal().NotifyAll();
 }
 
+bool BackgroundWork::CanStartWork() const {
+  return loaded_topology_ && IsEpochLoaded() && !stop_.stop_requested() &&
+         segments::CopyRule(*state_.topology).CanCommit(state_.topology->GetLiveNodes());
+}
+
 bool BackgroundWork::HasAllCopies(const pb::StoredSegment& stored) const {
   return segments::CopyRule(*state_.topology).CanCommit(stored);
 }

@@ -22,6 +22,8 @@ class BackgroundWork {
   // Call this when the current epoch has loaded its shards. It cancels the work if a process has left.
   void RecordLoadedEpoch();
   void CancelWork();
+  // Returns whether the current epoch is running, and has enough nodes to store segments.
+  bool CanStartWork() const;
   std::stop_token GetStopToken() const { return stop_.get_token(); }
 
   // Commits the outputs, in transactions of a bounded size. Repair ignores uncommitted segments, so an output

@@ -1,13 +1,9 @@
-#include "coordinator/segments/delta_packer.h"
-
-#include <spdlog/spdlog.h>
+#include "coordinator/segments/delta_run_plan.h"
 
 #include <algorithm>
 
-#include "base/probe.h"
 #include "coordinator/state/shard_history.h"
 #include "engine/history/checkpoint_reader.h"
-#include "protocol/write.pb.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -79,72 +75,18 @@ std::optional<pb::DeltaRun> PlanDeltaRun(const ClusterState& state, const Tuning
   return run;
 }
 
-std::vector<uint32_t> DeltaPacker::ChooseShards() {
-  if (is_packing_ || !std::exchange(may_have_due_runs_, false)) return {};
-  // If disk space is short, checkpoints replace the deltas, and need the space.
-  if (capacity_.AreDisksFull() || capacity_.IsCompactionDue()) return {};
+std::vector<uint32_t> ChooseDeltaRunShards(const ClusterState& state, const Tuning& tuning) {
   std::map<rpc::NodeId, std::pair<uint64_t, uint32_t>> oldest_by_primary;  // A round and its shard.
-  for (uint32_t shard = 0; shard < state_.topology->GetShardCount(); ++shard) {
-    const std::optional<uint64_t> round = FindDueRound(state_, term_.GetTuning(), shard);
+  for (uint32_t shard = 0; shard < state.topology->GetShardCount(); ++shard) {
+    const std::optional<uint64_t> round = FindDueRound(state, tuning, shard);
     if (!round) continue;
     auto& oldest =
-        oldest_by_primary.try_emplace(state_.topology->GetPrimary(shard), *round, shard).first->second;
+        oldest_by_primary.try_emplace(state.topology->GetPrimary(shard), *round, shard).first->second;
     oldest = std::min(oldest, {*round, shard});
   }
   std::vector<uint32_t> shards;
   for (const auto& [primary, oldest] : oldest_by_primary) shards.push_back(oldest.second);
-  is_packing_ = !shards.empty();
   return shards;
-}
-
-// The primary wrote the deltas, so it usually has a copy of each.
-Task<BackgroundWork::Output> DeltaPacker::WriteRun(pb::DeltaRun run, std::stop_token stop) {
-  const ShardHistory history(state_, run.shard());
-  if (const pb::DeltaRun* previous = history.FindLastRun();
-      previous && previous->last_round() > run.after_round())
-    CountProbe("delta_run_extended");
-  pb::DeltaRunRequest request;
-  request.set_shard(run.shard());
-  request.set_gc_generation(state_.head.gc_generation());
-  request.mutable_deltas()->set_last_round(run.last_round());
-  history.AddDeltas(*request.mutable_deltas(), run.after_round());
-  const auto reply = co_await rpc_.Call<pb::RewrittenSegments>(
-      state_.topology->GetDestination(state_.topology->GetPrimary(run.shard())), rpc::Method::kWriteDeltaRun,
-      request, {.stop = std::move(stop)});
-
-  BackgroundWork::Output output;
-  for (const pb::RewrittenSegments::Entry& entry : reply.entries()) {
-    output.segments.push_back(entry.stored());
-    *run.add_segments() = entry.stored().segment();
-    run.add_segment_rounds(entry.round());
-    run.set_last_round(entry.round());
-  }
-  SNAPKNN_CHECK(!run.segments().empty());
-  output.put_row = [this, run](Transaction& transaction) {
-    CountProbe("delta_run_written");
-    transaction.PutRow(state_.delta_runs, GetShardKey(run.shard(), run.last_round()), run);
-  };
-  co_return output;
-}
-
-Task<> DeltaPacker::WriteRuns(std::vector<uint32_t> shards) {
-  const std::stop_token stop = work_.GetStopToken();
-  std::vector<BackgroundWork::Output> outputs;
-  const std::optional<Error> call_error =
-      co_await CatchError(RunConcurrently(term_.GetRuntime(), shards.size(), [&](size_t index) -> Task<> {
-        co_await term_.GetTimeSlicer().WaitForSlice();
-        // A checkpoint may have replaced the deltas meanwhile.
-        std::optional<pb::DeltaRun> run = PlanDeltaRun(state_, term_.GetTuning(), shards[index]);
-        if (!run) co_return;
-        BackgroundWork::Output output = co_await WriteRun(*std::move(run), stop);
-        outputs.push_back(std::move(output));
-      }));
-  const std::optional<Error> commit_error = co_await CatchError(work_.CommitOutputs(std::move(outputs)));
-  const std::optional<Error>& error = call_error ? call_error : commit_error;
-  if (error && !term_.IsStopped()) spdlog::warn("cannot pack old deltas yet: {}", error->what());
-  may_have_due_runs_ |= !error;
-  is_packing_ = false;
-  term_.GetChangeSignal().NotifyAll();
 }
 
 }  // namespace snapknn::coordinator

@@ -1,5 +1,5 @@
 // Checks the plans of delta runs and the manifests against a model of one shard's deltas.
-#include "coordinator/segments/delta_packer.h"
+#include "coordinator/segments/delta_run_plan.h"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 
 #include "coordinator/state/shard_history.h"
 
-namespace snapknn::coordinator::delta_packer_test {
+namespace snapknn::coordinator::delta_run_plan_test {
 namespace {
 
 // A delta is identified by its position. `contents_` has the deltas of each segment, by its nonce.
@@ -140,4 +140,4 @@ TEST_P(DeltaPackerTest, SmallDeltasExtendATinyRunButDoNotRewriteALargerOne) {
 INSTANTIATE_TEST_SUITE_P(Seeds, DeltaPackerTest, testing::Range(0, 3));
 
 }  // namespace
-}  // namespace snapknn::coordinator::delta_packer_test
+}  // namespace snapknn::coordinator::delta_run_plan_test
