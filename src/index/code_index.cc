@@ -55,9 +55,8 @@ void CodeIndex::ApplyChanges(RowTable& table, ParallelRunner& runner) {
       has_removed_rows = true;
     }
   }
-  if (!has_removed_rows) return;
-  generation_->RefreshTrees(0, runner);
-  if (migration_) migration_->source->RefreshTrees(0, runner);
+  if (has_removed_rows) generation_->RefreshTrees(0, runner);
+  if (has_removed_rows && migration_) migration_->source->RefreshTrees(0, runner);
   if (table.GetStore().GetRowCount() > 0) return;
   migration_.reset();
   generation_.reset();
