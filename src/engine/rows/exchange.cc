@@ -235,8 +235,9 @@ void Inbox::ForwardBatches(Outbox& outbox) {
   struct MergedBatch {
     RawBatch batch;
     std::array<std::string, 3> columns;
+    std::string tags;
   };
-  using Header = std::tuple<uint8_t, BatchTarget, bool, std::vector<rpc::NodeId>>;
+  using Header = std::tuple<uint8_t, BatchTarget, bool, bool, std::vector<rpc::NodeId>>;
   std::map<Header, MergedBatch> merged_batches;
   size_t merged_bytes = 0;
   const auto forward_merged_batches = [&] {
@@ -246,12 +247,16 @@ void Inbox::ForwardBatches(Outbox& outbox) {
   };
   const auto forward_batch = [&](const RawBatch& batch, const SharedBytes&) {
     if (batch.GetColumnBytes() >= kMinMessageBytes) return outbox.ForwardBatch(batch);
-    Header header{
-        batch.kind, batch.target, batch.is_broadcast, {batch.destinations.begin(), batch.destinations.end()}};
+    Header header{batch.kind,
+                  batch.target,
+                  batch.is_broadcast,
+                  batch.tags.empty(),
+                  {batch.destinations.begin(), batch.destinations.end()}};
     auto& [stored_header, merged] = *merged_batches.try_emplace(std::move(header), batch).first;
     merged.batch.destinations = std::get<std::vector<rpc::NodeId>>(stored_header);
     for (size_t index = 0; index < merged.columns.size(); ++index)
       merged.batch.columns[index] = merged.columns[index].append(batch.columns[index]);
+    merged.batch.tags = merged.tags.append(batch.tags);
     merged_bytes += batch.GetColumnBytes();
     if (merged_bytes >= kMaxBatchBytes / 2) forward_merged_batches();
   };

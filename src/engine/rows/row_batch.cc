@@ -47,7 +47,8 @@ void RawBatch::AttachTags(std::span<const index::Tag> row_tags,
          ++count) {
       const index::TagView tag = index::GetRowTag(row_tags, first + count);
       const auto [entry, is_new] = first_rows.try_emplace(tag, count);
-      AppendValue<uint32_t>(encoded, is_new ? tag.GetBytes().size() : kRepeatedTag + entry->second);
+      AppendValue<uint32_t>(encoded,
+                            is_new ? tag.GetBytes().size() : kRepeatedTag + (count - 1 - entry->second));
       if (is_new) encoded += tag.GetBytes();
     }
     RawBatch part = SliceRows(first, count);
@@ -66,7 +67,7 @@ std::shared_ptr<const std::vector<index::Tag>> RawBatch::DecodeTags() const {
     if (code >= kRepeatedTag ? code - kRepeatedTag >= row_tags.size() : code > rest.size() - sizeof(code))
       throw Error(ErrorCode::kInvalid, "the tag of row {} of a batch is malformed", row_tags.size());
     rest.remove_prefix(sizeof(code));
-    row_tags.push_back(code >= kRepeatedTag ? row_tags[code - kRepeatedTag]
+    row_tags.push_back(code >= kRepeatedTag ? row_tags.rbegin()[code - kRepeatedTag]
                                             : index::Tag(rest.substr(0, code)));
     if (code < kRepeatedTag) rest.remove_prefix(code);
   }

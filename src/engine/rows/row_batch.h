@@ -1,7 +1,7 @@
 // The wire format of rows. A message is an epoch followed by batches, and a batch is a header, a list of
 // destinations, three columns and the tags. Every part is padded to 8 bytes, so a receiver uses the columns
-// in place. The tags have a uint32 per row: the size of the encoding that follows it, or 2^31 plus the index
-// of an earlier row that has the same tag.
+// in place. The tags have a uint32 per row: the size of the encoding that follows it, or 2^31 plus the number
+// of rows between it and an earlier one with the same tag. So a relay may concatenate them.
 #pragma once
 
 #include <array>
