@@ -119,7 +119,7 @@ TEST(PartitionStepsTest, DigestsAreTheSameWithAndWithoutHints) {
     std::vector<uint32_t> item_masks;
     for (const uint32_t region : region_map.LocateItems(shard.items->ReadVectors(rows), node.runner)) {
       const ItemShard::Item item = shard.items->GetItem(rows[item_masks.size()]);
-      expected[region].AddItem(item.id, static_cast<index::ViewSet>(item.version), item.vector_checksum);
+      expected[region].AddItem(item.id, static_cast<index::ViewSet>(item.version), item.checksum);
       item_masks.push_back(RegionHints::GetMask(region));
     }
     const std::vector<Slot> slots = shard.users->FindReadySlots();
