@@ -3,9 +3,9 @@
 Each message has one of these forms. The key keeps the events of one user or item in order.
 
     Key      Value
-    user:7   {"type": "user", "id": 7, "vector": [0.5, 1]}
+    user:7   {"type": "user", "id": 7, "vector": [0.5, 1]}, optionally with "filter"
     user:7   null (a tombstone), which deletes the user
-    item:42  {"type": "item", "id": 42, "vector": [1, 0.25]}, optionally with "expire_time_ms"
+    item:42  {"type": "item", "id": 42, "vector": [1, 0.25]}, optionally with "expire_time_ms" and "labels"
     item:42  {"type": "takedown", "id": 42}, or a tombstone
 
 Under a --window, an item without expire_time_ms expires one window after its message's timestamp.
@@ -38,10 +38,12 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaExcepti
 from numpy.typing import NDArray
 
 import snapknn
+from snapknn.labels import convert_filter, convert_item_labels
 from snapknn.times import is_calendar_number
 
 BATCH_SIZE = 1000
 BATCH_TIMEOUT = 0.1
+MAX_REQUEST_LABEL_BYTES = 2 << 20
 FIRST_PROGRESS_TIMEOUT = 60
 FIRST_TOPIC_ID_TIMEOUT = 10
 MAX_TOPIC_ID_TIMEOUT = 60  # The default of librdkafka's socket.timeout.ms.
@@ -85,6 +87,7 @@ class Event(NamedTuple):
     offset: int
     expire_time_ms: int | None = None  # It is None unless the event inserts an item.
     tombstone_key: bytes | None = None  # Its ID may have leading zeros.
+    label_json: bytes | None = None  # The labels of an item, or the filter of a user.
 
 
 class MessageRules(NamedTuple):
@@ -169,6 +172,15 @@ def parse_expire_time(message: Message, fields: dict[str, Any], rules: MessageRu
     return int(text)
 
 
+def parse_label_field(fields: dict[str, Any], rules: MessageRules) -> bytes | None:
+    name, convert = (
+        ("filter", convert_filter) if fields["type"] == "user" else ("labels", convert_item_labels)
+    )
+    if fields["type"] == "takedown" or fields.get(name) is None or name in rules.ignored_fields:
+        return None
+    return convert(fields[name], name)
+
+
 def parse_event(message: Message, rules: MessageRules) -> Event:
     """Raises ValueError, or RecursionError for deeply nested JSON, if `message` is invalid."""
     if message.value() is None:
@@ -182,7 +194,14 @@ def parse_event(message: Message, rules: MessageRules) -> Event:
     values = fields.pop("vector", None)
     vector = None if fields["type"] == "takedown" else parse_vector(values, rules.dimension, rules.metric)
     time_ms = parse_expire_time(message, fields, rules) if fields["type"] == "item" else None
-    return Event(ENTITY_TYPES[fields["type"]], parse_id(fields.get("id")), vector, message.offset(), time_ms)
+    return Event(
+        ENTITY_TYPES[fields["type"]],
+        parse_id(fields.get("id")),
+        vector,
+        message.offset(),
+        time_ms,
+        label_json=parse_label_field(fields, rules),
+    )
 
 
 def get_timestamp(message: Message) -> int:
@@ -275,14 +294,18 @@ def write_events(client: snapknn.Client, events: list[Event], source: snapknn.So
     """Has the same effect as one request per event."""
     request_events: list[Event] = []
     deleted_user_ids: set[int] = set()
+    label_bytes = 0
     for event in events:
-        if event.entity_type == "user" and event.vector is None:
-            deleted_user_ids.add(event.entity_id)
-        # A deletion ends a user's exclusions, so no insert replaces it.
-        elif event.entity_type == "user" and event.entity_id in deleted_user_ids:
+        is_user = event.entity_type == "user"
+        # A deletion ends a user's exclusions and filter, so no insert replaces it.
+        follows_deletion = is_user and event.vector is not None and event.entity_id in deleted_user_ids
+        if follows_deletion or label_bytes > MAX_REQUEST_LABEL_BYTES:
             send_request(client, request_events, source._replace(next_offset=event.offset))
             source = source._replace(expected_offset=event.offset)
-            request_events, deleted_user_ids = [], set()
+            request_events, deleted_user_ids, label_bytes = [], set(), 0
+        if is_user and event.vector is None:
+            deleted_user_ids.add(event.entity_id)
+        label_bytes += len(event.label_json or b"")
         request_events.append(event)
     send_request(client, request_events, source)
 
@@ -294,6 +317,13 @@ def send_request(client: snapknn.Client, events: list[Event], source: snapknn.So
     live_users = {user_id: vector for user_id, vector in users.items() if vector is not None}
     live_items = {item_id: vector for item_id, vector in items.items() if vector is not None}
     times = {event.entity_id: event.expire_time_ms for event in events if event.entity_type == "item"}
+    labels = {event.entity_id: event.label_json for event in events if event.entity_type == "item"}
+    # A user's message without a filter keeps the earlier one.
+    filters = {
+        event.entity_id: json.loads(event.label_json)
+        for event in events
+        if event.entity_type == "user" and event.label_json
+    }
     client.write_atomically(
         user_ids=live_users.keys(),
         user_vectors=live_users.values(),
@@ -301,6 +331,11 @@ def send_request(client: snapknn.Client, events: list[Event], source: snapknn.So
         item_ids=live_items.keys(),
         item_vectors=live_items.values(),
         expire_times=[times[item_id] for item_id in live_items] if live_items else None,
+        labels=[json.loads(labels[item_id] or b"[]") for item_id in live_items]
+        if any(labels.values())
+        else None,
+        filtered_user_ids=filters.keys(),
+        filters=filters.values(),
         expired_item_ids=items.keys() - live_items.keys(),
         source=source,
     )
@@ -669,7 +704,7 @@ def main() -> None:
         action="append",
         default=[],
         metavar="PATH",
-        help="apply items although this field, or one within it, is named like an expire time (repeatable)",
+        help="do not read labels, filter, or a field that has or contains an expire time name (repeatable)",
     )
     consume_command.add_argument(
         "--refresh-interval",

@@ -60,6 +60,10 @@ void AddWorkloadFlags(CLI::App& group, benchmarking::BenchOptions& options) {
       "--items-file", options.items_file, "Real item vectors (.npy); the window slides over the rows");
   users_file->needs(items_file);
   items_file->needs(users_file)->excludes(workload);
+  group.add_option_function<std::string>(
+      "--filters",
+      [&options](const std::string& name) { options.filters = benchmarking::ParseFilterWorkload(name); },
+      "Labels and filters: none (default), pass-50, pass-10, pass-1, mistyped, languages or creators");
   group.add_option("--seed", options.seed, "Selects the vectors, samples and lookups")->capture_default_str();
 
   CLI::Option* const scaled =

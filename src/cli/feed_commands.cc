@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "cli/connection_flags.h"
 #include "cli/list_text.h"
+#include "protocol/label_json.h"
 #include "tools/client/client.h"
 #include "tools/formats/field_text.h"
 
@@ -35,6 +36,8 @@ struct Flags {
   std::optional<uint64_t> snapshot;
   uint32_t count = 0;
   std::string source_name;
+  std::string labels;
+  std::string filter = "{}";
 };
 
 void PrintText(std::string_view text) {
@@ -60,6 +63,7 @@ void RunLookup(client::Client& client, const Flags& flags) {
 void RunSearch(client::Client& client, const Flags& flags) {
   client::SearchQuery query{.count = flags.count,
                             .excluded_item_ids = flags.ParseIds(flags.excluded_item_ids)};
+  query.filter = ParseLabelJson(LabelKind::kFilter, flags.filter);
   if (flags.vector) formats::ParseVector(*flags.vector, query.vector);
   if (flags.user_id) query.user_id = flags.ParseId(*flags.user_id);
   if (flags.item_id) query.item_id = flags.ParseId(*flags.item_id);
@@ -93,6 +97,18 @@ void RunExclude(client::Client& client, const Flags& flags) {
   fmt::print("position {}\n", client.SendWrite(request));
 }
 
+void RunRelabel(client::Client& client, const Flags& flags) {
+  pb::WriteRequest request;
+  AddRelabelRow(request, flags.ParseId(*flags.item_id), ParseLabelJson(LabelKind::kLabels, flags.labels));
+  fmt::print("position {}\n", client.SendWrite(request));
+}
+
+void RunSetFilter(client::Client& client, const Flags& flags) {
+  pb::WriteRequest request;
+  AddFilterRow(request, flags.ParseId(*flags.user_id), ParseLabelJson(LabelKind::kFilter, flags.filter));
+  fmt::print("position {}\n", client.SendWrite(request));
+}
+
 void RunOffset(client::Client& client, const Flags& flags) {
   fmt::print("{}\n", client.GetOffset(flags.source_name));
 }
@@ -118,12 +134,15 @@ void AddFeedCommands(CLI::App& app) {
                              RunSearch);
   CLI::App* const subject = command->add_option_group("Query")->require_option(1);
   subject->add_option("--vector", flags->vector, "Comma-separated numbers")->type_name("VALUES");
-  subject->add_option("--user", flags->user_id, "Use this user's vector and exclusions")->type_name("ID");
+  subject->add_option("--user", flags->user_id, "Use this user's vector, filter and exclusions")
+      ->type_name("ID");
   subject->add_option("--item", flags->item_id, "Use this item's vector, and leave the item out")
       ->type_name("ID");
   command->add_option("--exclude", flags->excluded_item_ids, "Leave these items out")
       ->type_name("ID")
       ->delimiter(',');
+  command->add_option("--filter", flags->filter, "Print only the items that pass this filter")
+      ->type_name("JSON");
   command->add_option("--after", flags->after, "The last entry of the previous page")
       ->option_text("SCORE ID")
       ->expected(2);
@@ -137,6 +156,18 @@ void AddFeedCommands(CLI::App& app) {
   command = AddClientCommand(app, "exclude", "Keep items out of a user's list", flags, RunExclude);
   command->add_option("USER_ID", flags->user_id, "Decimal user ID")->required();
   command->add_option("ITEM_ID", flags->excluded_item_ids, "Decimal item IDs")->required();
+  AddSignedIdsFlag(*command, flags->style.has_signed_ids);
+
+  command = AddClientCommand(app, "relabel", "Replace the labels of a live item", flags, RunRelabel);
+  command->add_option("ITEM_ID", flags->item_id, "Decimal item ID")->required();
+  command->add_option("LABELS", flags->labels, R"(JSON such as ["lang:de", "creator:7"])")->required();
+  AddSignedIdsFlag(*command, flags->style.has_signed_ids);
+
+  command = AddClientCommand(app, "set-filter", "Replace the filter of a user", flags, RunSetFilter);
+  command->add_option("USER_ID", flags->user_id, "Decimal user ID")->required();
+  command
+      ->add_option("FILTER", flags->filter, R"(JSON such as {"any_of": [["lang:de"]]}; {} passes every item)")
+      ->required();
   AddSignedIdsFlag(*command, flags->style.has_signed_ids);
 
   command = AddClientCommand(app, "offset", "Print the stored offset of a source", flags, RunOffset);

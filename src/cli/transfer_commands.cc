@@ -115,6 +115,28 @@ std::function<void()> AddInputFlags(CLI::App& command, transfer::ImportInput& in
   };
 }
 
+void AddLabelFlags(CLI::App& command, transfer::ImportInput& input) {
+  const auto add_flags = [&](const char* rows_flag, transfer::InputFiles& files, const char* file_flag,
+                             const char* column_flag, std::string_view values) {
+    CLI::Option* const file =
+        command
+            .add_option(file_flag, files.labels,
+                        fmt::format("One file per array of {}, with {} as one line of JSON per row",
+                                    rows_flag, values))
+            ->type_name("PATH")
+            ->needs(rows_flag);
+    command
+        .add_option(column_flag, files.label_column, fmt::format("The column of {} (default: none)", values))
+        ->type_name("NAME")
+        ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; })
+        ->group("Tables")
+        ->needs(rows_flag)
+        ->excludes(file);
+  };
+  add_flags("--items", input.items, "--item-labels", "--labels-column", "the items' labels");
+  add_flags("--users", input.users, "--user-filters", "--filter-column", "the users' filters");
+}
+
 void AddCacheSizeFlag(CLI::App& command, size_t& cache_bytes) {
   command
       .add_option("--cache-size", cache_bytes, "Memory for checked table rows; the others are parsed twice")
@@ -143,6 +165,7 @@ void AddImportCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "import", "Load users and items from Parquet, CSV, JSON, .npy, .fvecs or .fbin files");
   const auto complete_input = AddInputFlags(command, options->input);
+  AddLabelFlags(command, options->input);
   command.add_flag("--replace", options->may_replace_rows,
                    "Let row indices overwrite the IDs of a cluster that already has such rows");
   AddCacheSizeFlag(command, options->cache_bytes);

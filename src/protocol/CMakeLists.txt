@@ -1,2 +1,2 @@
-add_module(protocol snapknn_base protobuf::libprotobuf xxhash)
+add_module(protocol snapknn_base Boost::json protobuf::libprotobuf xxhash)
 add_proto_sources(protocol)

@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/escaping.h>
-#include <fmt/format.h>
 #include <google/protobuf/stubs/common.h>
 
 #include <algorithm>
@@ -45,19 +44,6 @@ bool HaveCommonLabel(std::string_view first, std::string_view second) {
     order < 0 ? first = first_rest : second = second_rest;
   }
   return false;
-}
-
-void AppendLabelString(std::string& json, std::string_view label) {
-  json += '"';
-  for (const char byte : label) {
-    if (static_cast<unsigned char>(byte) < ' ') {
-      json += fmt::format("\\u{:04x}", static_cast<int>(byte));
-      continue;
-    }
-    if (byte == '"' || byte == '\\') json += '\\';
-    json += byte;
-  }
-  json += '"';
 }
 
 }  // namespace
@@ -157,33 +143,6 @@ std::string CombineFilters(std::string_view first, std::string_view second) {
   }
   size_t label_count = 0;
   return JoinLabelSets(SortLabels(none_of, label_count), clauses);
-}
-
-void AppendLabelsJson(std::string& json, std::string_view labels) {
-  json += '[';
-  while (!labels.empty()) {
-    AppendLabelString(json, TakeLabel(labels));
-    if (!labels.empty()) json += ',';
-  }
-  json += ']';
-}
-
-void AppendFilterJson(std::string& json, std::string_view filter) {
-  const std::string_view none_of = TakeLabelSet(filter);
-  json += '{';
-  if (!filter.empty()) {
-    json += R"("any_of":[)";
-    while (!filter.empty()) {
-      AppendLabelsJson(json, TakeLabelSet(filter));
-      json += filter.empty() ? ']' : ',';
-    }
-    if (!none_of.empty()) json += ',';
-  }
-  if (!none_of.empty()) {
-    json += R"("none_of":)";
-    AppendLabelsJson(json, none_of);
-  }
-  json += '}';
 }
 
 }  // namespace snapknn

@@ -78,8 +78,4 @@ bool PassesFilter(std::string_view labels, std::string_view filter);
 // allow.
 std::string CombineFilters(std::string_view first, std::string_view second);
 
-// These append compact JSON. A filter has only its nonempty keys.
-void AppendLabelsJson(std::string& json, std::string_view labels);
-void AppendFilterJson(std::string& json, std::string_view filter);
-
 }  // namespace snapknn

@@ -12,7 +12,7 @@
 #include "base/error.h"
 #include "base/large_strings.h"
 #include "protocol/cluster_config.h"
-#include "protocol/label_column.h"
+#include "protocol/label_json.h"
 #include "protocol/metadata.pb.h"
 
 namespace snapknn {
@@ -138,6 +138,15 @@ void ValidateColumn(std::string_view keyword, std::string_view ids, LabelColumn 
   }
 }
 
+// The ends of the columns do not count, so that no request grows beyond the limit when its JSON is parsed.
+void ValidateSize(const pb::WriteRequest& request) {
+  const size_t bytes = GetPayloadBytes(request) - request.item_label_ends().size() -
+                       request.relabeled_label_ends().size() - request.user_filter_ends().size();
+  if (bytes > kMaxRequestBytes)
+    throw Error(ErrorCode::kInvalid, "the request has {} bytes, but the limit is {}", bytes,
+                kMaxRequestBytes);
+}
+
 void ValidateSource(const pb::WriteRequest::Source& source) {
   if (source.name().empty() || source.name().size() > kMaxSourceNameBytes) {
     throw Error(ErrorCode::kInvalid, "SOURCE name has {} bytes, but must have 1 to {}", source.name().size(),
@@ -239,16 +248,23 @@ size_t CountChangedUsers(const pb::WriteRequest& request) {
 }
 
 size_t GetPayloadBytes(const pb::WriteRequest& request) {
-  size_t total = 0;
+  size_t total = request.item_labels_json().size() + request.relabeled_labels_json().size() +
+                 request.user_filters_json().size();
   for (const std::string_view blob : GetBlobs(request)) total += blob.size();
   return total;
 }
 
+void PrepareWrite(Space space, pb::WriteRequest& request) {
+  ValidateSize(request);
+  CountIds("ITEMS", request.item_ids());
+  CountIds("RELABEL", request.relabeled_item_ids());
+  CountIds("FILTERS", request.filtered_user_ids());
+  ParseJsonClauses(request);
+  ValidateWrite(space, request);
+}
+
 void ValidateWrite(Space space, const pb::WriteRequest& request) {
-  if (const size_t bytes = GetPayloadBytes(request); bytes > kMaxRequestBytes) {
-    throw Error(ErrorCode::kInvalid, "the request has {} bytes, but the limit is {}", bytes,
-                kMaxRequestBytes);
-  }
+  ValidateSize(request);
   if (request.has_token() && (request.token().empty() || request.token().size() > kMaxTokenBytes)) {
     throw Error(ErrorCode::kInvalid, "REQUEST token has {} bytes, but must have 1 to {}",
                 request.token().size(), kMaxTokenBytes);

@@ -15,6 +15,8 @@ constexpr uint64_t kMaxSourceOffset = (uint64_t{1} << 53) - 1;
 
 // Throws Error(kInvalid) naming the parameter, and the row and ID where there is one.
 void ValidateWrite(Space space, const pb::WriteRequest& request);
+// Calls ParseJsonClauses and then ValidateWrite.
+void PrepareWrite(Space space, pb::WriteRequest& request);
 
 // Returns why the packed vector, which has the space's dimension, is invalid, or null.
 const char* FindVectorProblem(Space space, std::string_view vector);

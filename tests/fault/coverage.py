@@ -7,14 +7,14 @@ from collections import Counter
 from tests.fault.facts import Facts
 from tests.support.write import Write
 
-STORM_ITEM_COUNT = 300  # A storm's write has about 700 items, and any other write has 10.
+STORM_ITEM_COUNT = 300  # A storm's write has about 700 items, and any other write has up to 11.
 
 
 def _count_removals(write: Write) -> int:
     """Returns an upper bound on the items that `write` expires or replaces. Storms insert only new IDs."""
-    sections = (write.expired_item_ids, write.updated_item_ids, write.item_ids)
-    expired_count, updated_count, written_count = (0 if ids is None else len(ids) for ids in sections)
-    return expired_count + updated_count + (written_count if written_count < STORM_ITEM_COUNT else 0)
+    sections = (write.expired_item_ids, write.updated_item_ids, write.relabeled_item_ids, write.item_ids)
+    *changed_counts, written_count = (0 if ids is None else len(ids) for ids in sections)
+    return sum(changed_counts) + (written_count if written_count < STORM_ITEM_COUNT else 0)
 
 
 def count_covered_snapshots(facts: Facts) -> dict[str, int]:

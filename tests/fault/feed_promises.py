@@ -1,4 +1,4 @@
-"""The checks of the feed commands. check_exactness covers EXCLUDE and UPDATEITEMS, which change lists."""
+"""The checks of the feed commands. check_exactness covers the clauses that change lists, such as FILTERS."""
 
 import itertools
 import math

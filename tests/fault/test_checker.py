@@ -1,5 +1,7 @@
 """The checker accepts a correct history, and names the broken promise in each doctored one."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 
@@ -189,6 +191,20 @@ def test_doctored_history_fails(defect):
 
 def test_every_check_has_a_doctored_history():
     assert {f"check_{name}" for name, _ in DEFECTS.values()} == {check.__name__ for check in CHECKS}
+
+
+@pytest.mark.parametrize(
+    ("fields", "failed_checks"),
+    [
+        ({"filtered_user_ids": [7], "filters": [{"none_of": ["other"]}]}, set()),
+        ({"filtered_user_ids": [7], "filters": [{"none_of": ["a"]}]}, {"check_exactness"}),
+        ({"filtered_user_ids": [7], "filters": [{"any_of": [["a"], ["b"]]}]}, {"check_exactness"}),
+    ],
+)
+def test_lists_must_follow_the_filter(fields, failed_checks):
+    writes = WRITES | {"first": dataclasses.replace(WRITES["first"], labels=[["a"], ["b"], []], **fields)}
+    calls = [call for call in create_calls().values() if call.operation != "changes"]
+    assert set(find_violations(Facts(History(SETTINGS, writes, calls)))) == failed_checks
 
 
 def test_permitted_anomalies_pass():

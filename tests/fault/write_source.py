@@ -1,12 +1,14 @@
 """The contents of the load's writes: a base population, steady changes and the storms."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tests.fault.recording_client import get_time_ms
+from tests.support.labels import LabelSource
 from tests.support.vectors import VectorSource
 from tests.support.write import MAX_ID, NEVER, Write
 
@@ -28,6 +30,9 @@ class WriteSource:
     def __init__(self, dimension: int, user_count: int, generator: np.random.Generator) -> None:
         self._generator = generator
         self._vectors = VectorSource(dimension, generator)
+        # The other values of a seed do not depend on these draws.
+        self._label_generator = np.random.Generator(generator.bit_generator.jumped())
+        self._labels = LabelSource(self._label_generator)
         self._user_count, self._item_count = user_count, ITEMS_PER_USER * user_count
 
     def create_population(self, write_count: int = 8) -> Iterator[Write]:
@@ -40,6 +45,9 @@ class WriteSource:
                 expire_times=np.full(len(item_indices), NEVER),
                 user_ids=convert_indices_to_ids(user_indices),
                 user_vectors=self._draw_users(user_indices),
+                labels=self._labels.draw_labels(len(item_indices)),
+                filtered_user_ids=convert_indices_to_ids(user_indices),
+                filters=self._labels.draw_filters(len(user_indices)),
             )
 
     def create_bulk_items(self, count: int) -> Iterator[Write]:
@@ -65,7 +73,7 @@ class WriteSource:
         user_indices = self._generator.choice(self._user_count, 2, replace=False)
         user_ids = convert_indices_to_ids(user_indices)
         expire_times = [NEVER] * 5 + [int(get_time_ms()) + int(self._generator.integers(2000, 20_000))]
-        return Write(
+        write = Write(
             item_ids=np.concatenate([item_ids[:5], self._draw_new_ids(1)]),
             item_vectors=self._vectors.draw_vectors(6),
             expire_times=expire_times if self._generator.random() < 0.8 else None,
@@ -75,29 +83,45 @@ class WriteSource:
             deleted_user_ids=user_ids[1:] if self._generator.random() < 0.1 else None,
             updated_item_ids=item_ids[7:],
             updated_item_vectors=self._vectors.draw_vectors(2),
+            labels=self._labels.draw_labels(6),
         )
+        return self._add_label_changes(write, item_ids, user_ids)
 
     def create_storms(self, lifetime_ms: int) -> Iterator[Write]:
         """Cycles through a viral burst, its takedown in two parts, a burst that expires and a window edge."""
         count = self._user_count // 2
         while True:
             burst_ids = self._draw_new_ids(count)
-            yield Write(burst_ids, self._vectors.draw_viral_items(count))
+            labels = self._labels.draw_labels(count)
+            yield Write(burst_ids, self._vectors.draw_viral_items(count), labels=labels)
             yield Write(expired_item_ids=burst_ids[: count * 9 // 10])
             yield Write(expired_item_ids=burst_ids)
             for draw_items in (self._vectors.draw_viral_items, self._vectors.draw_vectors):
                 expire_times = np.full(count, int(get_time_ms()) + lifetime_ms)
-                yield Write(self._draw_new_ids(count), draw_items(count), expire_times)
+                yield Write(self._draw_new_ids(count), draw_items(count), expire_times, labels=labels)
 
     def draw_search_subject(self) -> dict[str, Any]:
-        """Returns one of the fields `vector`, `user_id` and `item_id` of Search."""
+        """Returns one of the fields `vector`, `user_id` and `item_id` of Search, and often `filter`."""
         row_id = convert_indices_to_ids(self._generator.zipf(1.1, 1) % self._user_count).item()
         subjects = [
             {"vector": self._vectors.draw_vectors(1)[0].tolist()},
             {"user_id": row_id},
             {"item_id": row_id},
         ]
-        return subjects[self._generator.integers(len(subjects))]
+        return subjects[self._generator.integers(len(subjects))] | {
+            "filter": self._labels.draw_filter() or None
+        }
+
+    def _add_label_changes(self, write: Write, item_ids: Ids, user_ids: Ids) -> Write:
+        """Relabels an item outside `item_ids`, and may filter a written, deleted or other user."""
+        item_id = convert_indices_to_ids(self._label_generator.integers(self._item_count, size=1))
+        if item_id[0] not in item_ids:
+            write = replace(write, relabeled_item_ids=item_id, relabeled_labels=self._labels.draw_labels(1))
+        choice = self._label_generator.integers(4)
+        filtered_ids = user_ids[choice : choice + 1]
+        return replace(
+            write, filtered_user_ids=filtered_ids, filters=self._labels.draw_filters(len(filtered_ids))
+        )
 
     def _draw_new_ids(self, count: int) -> Ids:
         return self._generator.integers(0, MAX_ID, count, np.uint64)

@@ -2,15 +2,15 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
-from dataclasses import dataclass
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from tests.support.search import Search
-from tests.support.write import NEVER, Write
+from tests.support.write import NEVER, Filter, Write
 
 METRICS = ("l2", "inner_product", "cosine")
 LANE_COUNT = 8
@@ -99,6 +99,8 @@ class _Version(_Lifetime):
 
     vector: NDArray[np.float32]
     expire_time_ms: int | None = None
+    labels: Sequence[str] = ()
+    filter: Filter | None = None
 
 
 class _ItemTable:
@@ -110,6 +112,25 @@ class _ItemTable:
         self.ids = np.array([item.id for item in items], np.uint64)
         self.first_snapshots = np.array([item.first_snapshot for item in items], np.int64)
         self.end_snapshots = np.array([item.end_snapshot for item in items], np.int64)
+        rows_by_label = defaultdict(list)
+        for row, item in enumerate(items):
+            for label in item.labels:
+                rows_by_label[label].append(row)
+        self._rows_by_label = {label: np.array(rows) for label, rows in rows_by_label.items()}
+
+    def apply_filter(self, item_filter: Filter | None) -> NDArray[np.bool_]:
+        """Returns whether each item passes."""
+        passes = ~self._find_labels((item_filter or {}).get("none_of", ()))
+        for clause in (item_filter or {}).get("any_of", ()):
+            passes &= self._find_labels(clause)
+        return passes
+
+    def _find_labels(self, labels: Iterable[str]) -> NDArray[np.bool_]:
+        """Returns whether each item has one of `labels`."""
+        has_label = np.zeros(len(self.ids), np.bool_)
+        for label in self._rows_by_label.keys() & labels:
+            has_label[self._rows_by_label[label]] = True
+        return has_label
 
 
 def _list_integers(values: ArrayLike | None, dtype: type[np.integer[Any]] = np.uint64) -> list[int]:
@@ -231,13 +252,16 @@ class Oracle:
         scores = items.scorer.compute_scores(user.vector)
         keys = self._sign * scores
         excluded_ids = {snapshot: self._list_excluded_ids(user.id, snapshot) for snapshot in snapshots}
-        # No list reaches past the k-th of the items that are live and not excluded in all of `snapshots`.
+        passes = items.apply_filter(user.filter)
+        # No list reaches past the k-th of the items that are eligible in all of `snapshots`.
         is_stable = (items.first_snapshots <= min(snapshots)) & (max(snapshots) < items.end_snapshots)
-        stable_rows = _drop_rows(np.flatnonzero(is_stable), items, set().union(*excluded_ids.values()))
+        stable_rows = _drop_rows(
+            np.flatnonzero(is_stable & passes), items, set().union(*excluded_ids.values())
+        )
         limit = (
             np.partition(keys[stable_rows], self.k - 1)[self.k - 1] if len(stable_rows) >= self.k else np.inf
         )
-        order = np.flatnonzero(keys <= limit)
+        order = np.flatnonzero((keys <= limit) & passes)
         order = order[np.lexsort((items.ids[order], keys[order]))]
         for snapshot in snapshots:
             rows = order[(items.first_snapshots[order] <= snapshot) & (snapshot < items.end_snapshots[order])]
@@ -246,9 +270,11 @@ class Oracle:
 
     def _run_search(self, search: Search, snapshot: int, items: _ItemTable) -> Neighbors | None:
         vector, excluded_ids = search.vector, set(_list_integers(search.excluded_ids))
+        passes = items.apply_filter(search.filter)
         if search.user_id is not None:
-            users = self._user_versions.get(search.user_id, ())
-            vector = next((user.vector for user in users if user.is_live(snapshot)), None)
+            for user in self._user_versions.get(search.user_id, ()):
+                if user.is_live(snapshot):
+                    vector, passes = user.vector, passes & items.apply_filter(user.filter)
             excluded_ids |= self._list_excluded_ids(search.user_id, snapshot)
         if search.item_id is not None:
             vector = next(iter(items.vectors[items.ids == np.uint64(search.item_id)]), None)
@@ -258,6 +284,7 @@ class Oracle:
         scores = items.scorer.compute_scores(vector)
         keys = self._sign * scores
         rows = _drop_rows(np.lexsort((items.ids, keys)), items, excluded_ids)
+        rows = rows[passes[rows]]
         if search.after:
             last_key, last_id = self._sign * search.after[0], np.uint64(search.after[1])
             rows = rows[(keys[rows] > last_key) | ((keys[rows] == last_key) & (items.ids[rows] > last_id))]
@@ -272,10 +299,17 @@ class Oracle:
         items = self._create_versions(write.item_ids, write.item_vectors)
         for item, expire_time_ms in zip(items, _list_integers(write.expire_times, np.int64), strict=False):
             item.expire_time_ms = _INFINITY if expire_time_ms == NEVER else expire_time_ms
+        for item, labels in zip(items, write.labels or (), strict=False):
+            item.labels = labels
         for item in self._create_versions(write.updated_item_ids, write.updated_item_vectors):
             if previous := self._live_items.get(item.id):
-                item.expire_time_ms = previous.expire_time_ms
+                item.expire_time_ms, item.labels = previous.expire_time_ms, previous.labels
                 items.append(item)
+        for item_id, labels in zip(
+            _list_integers(write.relabeled_item_ids), write.relabeled_labels, strict=True
+        ):
+            if previous := self._live_items.get(item_id):
+                items.append(replace(previous, first_snapshot=self.snapshot + 1, labels=labels))
         self._end_lifetimes(
             self._live_items, [item.id for item in items] + _list_integers(write.expired_item_ids)
         )
@@ -284,12 +318,21 @@ class Oracle:
 
     def _apply_user_changes(self, write: Write) -> None:
         deleted_ids = _list_integers(write.deleted_user_ids)
-        self._end_lifetimes(self._live_users, _list_integers(write.user_ids) + deleted_ids)
+        self._end_lifetimes(self._live_users, deleted_ids)
         for user_id in deleted_ids:
             self._end_lifetimes(self._live_exclusions[user_id], list(self._live_exclusions[user_id]))
         for user in self._create_versions(write.user_ids, write.user_vectors):
-            self._user_versions[user.id].append(user)
-            self._live_users[user.id] = user
+            if previous := self._live_users.get(user.id):
+                user.filter = previous.filter
+            self._replace_user(user)
+        for user_id, user_filter in zip(_list_integers(write.filtered_user_ids), write.filters, strict=True):
+            if previous := self._live_users.get(user_id):
+                self._replace_user(replace(previous, first_snapshot=self.snapshot + 1, filter=user_filter))
+
+    def _replace_user(self, user: _Version) -> None:
+        self._end_lifetimes(self._live_users, [user.id])
+        self._user_versions[user.id].append(user)
+        self._live_users[user.id] = user
 
     def _apply_exclusions(self, write: Write) -> None:
         pairs = zip(

@@ -1,10 +1,11 @@
 """The arguments of one KNN.SEARCH request."""
 
+import json
 from dataclasses import dataclass
 
 from numpy.typing import ArrayLike
 
-from tests.support.write import Argument, pack_ids, pack_vectors
+from tests.support.write import Argument, Filter, pack_ids, pack_vectors
 
 
 @dataclass(frozen=True, eq=False)
@@ -19,6 +20,7 @@ class Search:
     with_scores: bool = True
     after: tuple[float, int] | None = None  # A score and an item ID.
     excluded_ids: ArrayLike | None = None
+    filter: Filter | None = None
 
     def build_command(self) -> list[Argument]:
         command: list[Argument] = ["KNN.SEARCH"]
@@ -33,6 +35,8 @@ class Search:
             command += ["AFTER", repr(self.after[0]), self.after[1]]
         if self.excluded_ids is not None:
             command += ["EXCLUDE", pack_ids(self.excluded_ids)]
+        if self.filter is not None:
+            command += ["FILTER", json.dumps(self.filter)]
         if self.vector is not None:
             command += ["VECTOR", pack_vectors(self.vector)]
         if self.user_id is not None:

@@ -1,11 +1,15 @@
 """The contents of one KNN.WRITE request."""
 
+import json
+from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 Argument = bytes | str | int
+Filter = dict[str, Any]
 
 NEVER = -1  # The expire time of an item that outlives the cluster's window.
 MAX_ID = 2**64 - 1
@@ -39,6 +43,11 @@ class Write:
     updated_item_ids: ArrayLike | None = None
     updated_item_vectors: ArrayLike = ()
     source: tuple[str, int, int] | None = None  # The name, the expected offset and the next offset.
+    labels: Sequence[Sequence[str]] | None = None  # Of `item_ids`.
+    relabeled_item_ids: ArrayLike | None = None
+    relabeled_labels: Sequence[Sequence[str]] = ()
+    filtered_user_ids: ArrayLike | None = None
+    filters: Sequence[Filter] = ()
 
     def build_command(self, token: bytes | str | None = None) -> list[Argument]:
         command: list[Argument] = ["KNN.WRITE", "FORMAT", "BLOB"]
@@ -62,6 +71,12 @@ class Write:
                 pack_ids(self.updated_item_ids),
                 pack_vectors(self.updated_item_vectors),
             ]
+        if self.labels is not None:
+            command += ["LABELS", json.dumps(self.labels)]
+        if self.relabeled_item_ids is not None:
+            command += ["RELABEL", pack_ids(self.relabeled_item_ids), json.dumps(self.relabeled_labels)]
+        if self.filtered_user_ids is not None:
+            command += ["FILTERS", pack_ids(self.filtered_user_ids), json.dumps(self.filters)]
         if self.source is not None:
             command += ["SOURCE", *self.source]
         return command

@@ -138,7 +138,7 @@ std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes,
   batch.reserve(byte_count);
   for (PendingWrite& write : writes) {
     try {
-      ValidateWrite(space_, write.request);
+      PrepareWrite(space_, write.request);
     } catch (const Error& error) {
       write.validation_error = error;
       continue;

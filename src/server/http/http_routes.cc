@@ -2,10 +2,12 @@
 
 #include <absl/strings/str_split.h>
 
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <charconv>
 
 #include "base/bytes.h"
+#include "protocol/label_json.h"
 #include "protocol/write_request.h"
 #include "server/http/json.h"
 #include "server/http/json_replies.h"
@@ -225,9 +227,11 @@ Task<HttpReply> InspectId(HttpCall call) {
   if (kIsItem) {
     body["expire_time_ms"] = reply.has_expire_time_ms() ? json::value(reply.expire_time_ms()) : nullptr;
     body["is_hot"] = reply.is_hot();
+    body["labels"] = json::parse(FormatLabelJson(LabelKind::kLabels, reply.labels()));
   } else {
     body["list_length"] = reply.list_length();
     body["ball_score"] = reply.has_ball_score() ? json::value(reply.ball_score()) : nullptr;
+    body["filter"] = json::parse(FormatLabelJson(LabelKind::kFilter, reply.filter()));
   }
   co_return CreateJsonReply(body);
 }

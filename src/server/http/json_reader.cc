@@ -1,5 +1,6 @@
 #include "server/http/json_reader.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -28,14 +29,21 @@ std::string JoinNames(std::initializer_list<JsonField> fields) {
   throw Error(ErrorCode::kInvalid, "the body is not JSON: {}", cause);
 }
 
-}  // namespace
-
-std::string_view JsonValue::GetToken() {
-  const std::string_view token = scanner_.PeekToken();
-  if (token.empty() || token[0] == ',' || token[0] == ':' || token[0] == ']' || token[0] == '}')
-    throw JsonScanner::SyntaxError();
-  return token;
+// Returns the nearest float64 value, or NaN if `token` is not a JSON number.
+// ConvertToDouble also accepts leading zeros, and a point without a digit on one side.
+double DecodeJsonNumber(std::string_view token) {
+  const auto has_digit = [&](size_t index) {
+    return index < token.size() && absl::ascii_isdigit(token[index]);
+  };
+  const size_t start = token.starts_with('-') ? 1 : 0;
+  size_t end = start;
+  while (has_digit(end)) ++end;
+  const bool is_valid = end > start && (token[start] != '0' || end == start + 1) &&
+                        (!token.substr(end).starts_with('.') || has_digit(end + 1));
+  return is_valid ? ConvertToDouble(token) : NAN;
 }
+
+}  // namespace
 
 std::string_view JsonValue::TakeToken() {
   const std::string_view token = GetToken();
@@ -62,7 +70,8 @@ void JsonValue::ReadObject(std::initializer_list<JsonField> fields) {
   if (GetToken() != "{") RejectValue("an object");
   std::bitset<kMaxFieldCount> is_seen;
   ReadElements('}', [&] {
-    const std::string key = DecodeJsonString(TakeToken());
+    std::string key_buffer;
+    const std::string_view key = DecodeJsonString(TakeToken(), key_buffer);
     scanner_.RequireToken(':');
     const JsonField* field = std::ranges::find(fields, key, &JsonField::name);
     if (field == fields.end()) {
@@ -122,7 +131,8 @@ bool JsonValue::ReadBoolean() {
 
 std::string JsonValue::ReadString() {
   if (!GetToken().starts_with('"')) RejectValue("a string");
-  return DecodeJsonString(TakeToken());
+  std::string buffer;
+  return std::string(DecodeJsonString(TakeToken(), buffer));
 }
 
 void JsonValue::ReadVector(uint32_t dimension, std::string& vectors) {

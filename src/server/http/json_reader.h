@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "server/http/json_scanner.h"
+#include "protocol/json_scanner.h"
 
 namespace snapknn::server {
 
@@ -29,12 +29,14 @@ class JsonValue {
   double ReadScore();
   bool ReadBoolean();
   std::string ReadString();
+  // The text is valid until the end of the enclosing row.
+  std::string_view ReadText() { return scanner_.TakeValueText(); }
   // Appends the array's numbers to `vectors`. Each is rounded to float64 and then to float32, as in NumPy.
   void ReadVector(uint32_t dimension, std::string& vectors);
 
  private:
   // Returns the text of a scalar, or the opening bracket of an array or object.
-  std::string_view GetToken();
+  std::string_view GetToken() { return scanner_.PeekValueToken(); }
   std::string_view TakeToken();
   [[noreturn]] void RejectValue(std::string_view expected);
   // Calls `read_element` for each element of an array or object, and skips its punctuation.

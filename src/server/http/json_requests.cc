@@ -1,6 +1,7 @@
 #include "server/http/json_requests.h"
 
 #include "base/bytes.h"
+#include "protocol/label_json.h"
 #include "protocol/write_request.h"
 #include "server/http/json_reader.h"
 #include "server/resp/command_arguments.h"
@@ -27,19 +28,56 @@ std::string ReadLimitedIds(JsonValue array, std::string_view keyword, size_t max
   return ids;
 }
 
-// Reads an object with an ID, a vector and `other_fields`.
-void ReadRow(JsonValue row, uint32_t dimension, std::string* ids, std::string* vectors,
-             std::same_as<JsonField> auto... other_fields) {
+// Reads an object with an ID and `other_fields`, and returns the ID.
+uint64_t ReadRowId(JsonValue row, std::same_as<JsonField> auto... other_fields) {
   std::optional<uint64_t> id;
   try {
-    row.ReadObject({{"id", [&](JsonValue value) { id = value.ReadInteger(); }, kRequired},
-                    {"vector", [&](JsonValue value) { value.ReadVector(dimension, *vectors); }, kRequired},
-                    other_fields...});
+    row.ReadObject({{"id", [&](JsonValue value) { id = value.ReadInteger(); }, kRequired}, other_fields...});
   } catch (const Error& error) {
     if (!id) throw;
     throw Error(ErrorCode::kInvalid, "{} (ID {})", error.what(), *id);
   }
-  AppendToLargeString(*ids, *id);
+  return *id;
+}
+
+// Reads an object with an ID, a vector and `other_fields`, and returns the ID.
+uint64_t ReadRow(JsonValue row, uint32_t dimension, std::string* ids, std::string* vectors,
+                 std::same_as<JsonField> auto... other_fields) {
+  const uint64_t id = ReadRowId(
+      row, JsonField{"vector", [&](JsonValue value) { value.ReadVector(dimension, *vectors); }, kRequired},
+      other_fields...);
+  AppendToLargeString(*ids, id);
+  return id;
+}
+
+// The field is parsed after its row, so that an error names the ID whatever the order of the fields.
+std::string ParseLabelField(LabelKind kind, std::string_view json, uint64_t id) {
+  try {
+    return ParseLabelJson(kind, json);
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kInvalid, "{} (ID {})", error.what(), id);
+  }
+}
+
+// Reads the rows of "relabel" or "filters".
+void ReadLabelRows(JsonValue array, LabelKind kind, pb::WriteRequest& request) {
+  const bool is_filter = kind == LabelKind::kFilter;
+  array.ReadRows([&](JsonValue row) {
+    std::string_view json;
+    const uint64_t id =
+        ReadRowId(row, JsonField{is_filter ? "filter" : "labels",
+                                 [&](JsonValue value) { json = value.ReadText(); }, kRequired});
+    (is_filter ? AddFilterRow : AddRelabelRow)(request, id, ParseLabelField(kind, json, id));
+  });
+}
+
+void ReadUsers(JsonValue array, uint32_t dimension, pb::WriteRequest& request) {
+  array.ReadRows([&](JsonValue row) {
+    std::string_view filter;
+    const uint64_t id = ReadRow(row, dimension, request.mutable_user_ids(), request.mutable_user_vectors(),
+                                JsonField{"filter", [&](JsonValue value) { filter = value.ReadText(); }});
+    if (!filter.empty()) AddFilterRow(request, id, ParseLabelField(LabelKind::kFilter, filter, id));
+  });
 }
 
 void ReadRows(JsonValue array, uint32_t dimension, std::string* ids, std::string* vectors) {
@@ -51,9 +89,13 @@ void ReadItems(JsonValue array, const ClusterConfig& config, pb::WriteRequest& r
   size_t timed_count = 0;
   array.ReadRows([&](JsonValue row) {
     std::optional<int64_t> time;
-    ReadRow(row, config.space.dimension, request.mutable_item_ids(), request.mutable_item_vectors(),
-            JsonField{"expire_time_ms",
-                      [&](JsonValue value) { time = value.ReadTime(kNeverExpires, INT64_MAX); }});
+    std::string_view labels;
+    const uint64_t id =
+        ReadRow(row, config.space.dimension, request.mutable_item_ids(), request.mutable_item_vectors(),
+                JsonField{"expire_time_ms",
+                          [&](JsonValue value) { time = value.ReadTime(kNeverExpires, INT64_MAX); }},
+                JsonField{"labels", [&](JsonValue value) { labels = value.ReadText(); }});
+    AppendItemLabels(request, labels.empty() ? "" : ParseLabelField(LabelKind::kLabels, labels, id));
     timed_count += time.has_value();
     AppendToLargeString(times, time.value_or(kNeverExpires));
   });
@@ -96,9 +138,6 @@ pb::WriteRequest ParseJsonWrite(std::string body, const ClusterConfig& config) {
   const auto read_updated_items = [&](JsonValue array) {
     ReadRows(array, dimension, request.mutable_updated_item_ids(), request.mutable_updated_item_vectors());
   };
-  const auto read_users = [&](JsonValue array) {
-    ReadRows(array, dimension, request.mutable_user_ids(), request.mutable_user_vectors());
-  };
   const auto read_exclusions = [&](JsonValue array) {
     ReadExclusions(array, request.mutable_excluded_user_ids(), request.mutable_excluded_item_ids());
   };
@@ -109,7 +148,9 @@ pb::WriteRequest ParseJsonWrite(std::string body, const ClusterConfig& config) {
           {"items", [&](JsonValue array) { ReadItems(array, config, request); }},
           {"update_items", read_updated_items},
           {"expire", [&](JsonValue array) { ReadIds(array, request.mutable_expired_item_ids()); }},
-          {"users", read_users},
+          {"relabel", [&](JsonValue array) { ReadLabelRows(array, LabelKind::kLabels, request); }},
+          {"users", [&](JsonValue array) { ReadUsers(array, dimension, request); }},
+          {"filters", [&](JsonValue array) { ReadLabelRows(array, LabelKind::kFilter, request); }},
           {"delete_users", [&](JsonValue array) { ReadIds(array, request.mutable_deleted_user_ids()); }},
           {"exclude", read_exclusions},
           {"source", [&](JsonValue object) { ReadSource(object, *request.mutable_source()); }},
@@ -159,6 +200,8 @@ node::SearchRequest ParseJsonSearch(std::string body, const ClusterConfig& confi
           {"with_scores", [&](JsonValue value) { request.with_scores = value.ReadBoolean(); }},
           {"min_snapshot", [&](JsonValue value) { request.min_snapshot = value.ReadInteger(); }},
           {"after", [&](JsonValue object) { ReadCursor(object, request.after.emplace()); }},
+          {"filter",
+           [&](JsonValue value) { request.filter = ParseLabelJson(LabelKind::kFilter, value.ReadText()); }},
           {"exclude",
            [&](JsonValue array) {
              request.excluded_ids = ReadLimitedIds(array, "EXCLUDE", node::kMaxSearchExclusions);

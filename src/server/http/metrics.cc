@@ -88,6 +88,10 @@ void AddClusterMetrics(MetricList& list, const pb::ClusterStatus& status) {
   list.AddValue("users", "Live users", record.user_count());
   list.AddValue("items", "Live items", record.item_count());
   list.AddValue("exclusions", "Stored pairs of a user and an excluded item", record.exclusion_count());
+  list.AddValue("label_bytes", "Encoded size of the labels of all items", record.label_bytes());
+  list.AddValue("filter_bytes", "Encoded size of the filters of all users", record.filter_bytes());
+  list.AddValue("label_memory_bytes", "Memory of all nodes for labels and filters",
+                record.label_memory_bytes());
   list.AddValue("hot_items", "Items that every node holds", record.hot_item_count());
   list.AddValue("item_fan_out", "Copies sent per new item",
                 DivideOrZero(record.item_delivery_count(), record.inserted_item_count()));

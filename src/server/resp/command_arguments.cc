@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/label_json.h"
 #include "protocol/write_request.h"
 
 namespace snapknn::server {
@@ -49,7 +50,7 @@ class OptionReader {
  private:
   Arguments arguments_;
   std::string_view keyword_;
-  std::array<std::string_view, 12> seen_;
+  std::array<std::string_view, 20> seen_;
   size_t seen_count_ = 0;
 };
 
@@ -99,6 +100,14 @@ class BlobReader {
   absl::InlinedVector<Blob, 4> blobs_;
 };
 
+std::string ParseSearchFilter(std::string_view json) {
+  try {
+    return ParseLabelJson(LabelKind::kFilter, json);
+  } catch (const Error& error) {
+    throw Error(ErrorCode::kInvalid, "FILTER: {}", error.what());
+  }
+}
+
 }  // namespace
 
 bool IsKeyword(std::string_view argument, std::string_view keyword) {
@@ -121,6 +130,14 @@ pb::WriteRequest ParseWrite(Arguments arguments) {
       has_items = true;
     } else if (reader.Accept("EXPIREAT")) {
       blobs.TakeBlob("EXPIREAT times", kTimes, request.mutable_expire_times());
+    } else if (reader.Accept("LABELS")) {
+      request.set_item_labels_json(reader.TakeValue());
+    } else if (reader.Accept("RELABEL")) {
+      blobs.TakeBlob("RELABEL ids", kIds, request.mutable_relabeled_item_ids());
+      request.set_relabeled_labels_json(reader.TakeValue());
+    } else if (reader.Accept("FILTERS")) {
+      blobs.TakeBlob("FILTERS user_ids", kIds, request.mutable_filtered_user_ids());
+      request.set_user_filters_json(reader.TakeValue());
     } else if (reader.Accept("EXPIRE")) {
       blobs.TakeBlob("EXPIRE ids", kIds, request.mutable_expired_item_ids());
     } else if (reader.Accept("USERS")) {
@@ -142,12 +159,13 @@ pb::WriteRequest ParseWrite(Arguments arguments) {
       request.set_is_initial_load(true);
     } else if (!blobs.AcceptFormat()) {
       reader.RejectNext(
-          "REQUEST, FORMAT, ITEMS, EXPIREAT, UPDATEITEMS, EXPIRE, USERS, DELUSERS, EXCLUDE, SOURCE or "
-          "INITIALLOAD");
+          "REQUEST, FORMAT, ITEMS, EXPIREAT, LABELS, UPDATEITEMS, RELABEL, EXPIRE, USERS, FILTERS, DELUSERS, "
+          "EXCLUDE, SOURCE or INITIALLOAD");
     }
   }
   blobs.DecodeBlobs();
   if (request.has_expire_times() && !has_items) throw Error(ErrorCode::kInvalid, "EXPIREAT needs ITEMS");
+  if (request.has_item_labels_json() && !has_items) throw Error(ErrorCode::kInvalid, "LABELS needs ITEMS");
   return request;
 }
 
@@ -213,9 +231,11 @@ node::SearchRequest ParseSearch(Arguments arguments, LookupFormat& format) {
                        .item_id = reader.TakeNumber()};
     } else if (reader.Accept("EXCLUDE")) {
       blobs.TakeBlob("EXCLUDE ids", BlobType::kIds, &request.excluded_ids);
+    } else if (reader.Accept("FILTER")) {
+      request.filter = ParseSearchFilter(reader.TakeValue());
     } else if (!blobs.AcceptFormat()) {
       reader.RejectNext(
-          "MINSNAPSHOT, COUNT, WITHSCORES, WITHCUTOFF, FORMAT, AFTER, EXCLUDE, VECTOR, USER or ITEM");
+          "MINSNAPSHOT, COUNT, WITHSCORES, WITHCUTOFF, FORMAT, AFTER, EXCLUDE, FILTER, VECTOR, USER or ITEM");
     }
   }
   if (subject_count != 1)

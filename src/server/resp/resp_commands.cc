@@ -1,6 +1,7 @@
 // The KNN.* commands of a RespConnection.
 #include <boost/json/serialize.hpp>
 
+#include "protocol/label_json.h"
 #include "protocol/write_request.h"
 #include "server/http/json.h"
 #include "server/resp/resp_connection.h"
@@ -21,6 +22,25 @@ uint64_t ParseOnlyId(std::string_view command, Arguments arguments) {
 }
 
 void WriteRecord(RespWriter& writer, const google::protobuf::Message& record) { writer.WriteRecord(record); }
+
+void WriteExportPage(RespWriter& writer, pb::ExportReply& page) {
+  FormatExportJson(page);
+  writer.WriteRecord(page, {"user_ids", "user_vectors", "neighbor_ids", "neighbor_scores", "item_ids",
+                            "item_vectors", "expire_times", "list_lengths", "excluded_user_ids",
+                            "excluded_item_ids", "next_cursor", "item_labels", "user_filters"});
+}
+
+void WriteStoredItem(RespWriter& writer, pb::InspectReply& reply) {
+  if (!reply.is_present()) return writer.WriteNil();
+  reply.set_labels(FormatLabelJson(LabelKind::kLabels, reply.labels()));
+  writer.WriteRecord(reply, {"vector", "shard", "expire_time_ms", "is_hot", "snapshot", "labels"});
+}
+
+void WriteStoredUser(RespWriter& writer, pb::InspectReply& reply) {
+  if (!reply.is_present()) return writer.WriteNil();
+  reply.set_filter(FormatLabelJson(LabelKind::kFilter, reply.filter()));
+  writer.WriteRecord(reply, {"vector", "shard", "list_length", "ball_score", "snapshot", "filter"});
+}
 
 std::string EncodeOffsets(const std::vector<node::SourceOffset>& offsets) {
   std::string bytes;
@@ -105,7 +125,7 @@ void RespConnection::RunSearch(Arguments arguments) {
   LookupFormat format;
   node::SearchRequest request = ParseSearch(arguments, format);
   const size_t result_bytes = request.GetCount(front_end_.service.GetConfig().k) * sizeof(Neighbor);
-  const CommandSize size{request.vector.size() + request.excluded_ids.size(),
+  const CommandSize size{request.vector.size() + request.excluded_ids.size() + request.filter.size(),
                          format.EstimateEncodedBytes(result_bytes)};
   StartWithReply(Kind::kSearch, size, [this, format, request = std::move(request)](uint64_t number) mutable {
     request.RaiseMinSnapshot(status_snapshot_);
@@ -179,7 +199,7 @@ void RespConnection::RunExport(Arguments arguments) {
     const auto export_shard = [request = *parsed.shard_request](node::Service& service) {
       return service.ExportShard(request);
     };
-    RunCall(Kind::kExclusive, kExpectedExportBytes, export_shard, WriteRecord);
+    RunCall(Kind::kExclusive, kExpectedExportBytes, export_shard, WriteExportPage);
   } else if (parsed.is_for_offsets) {
     // A refusal may have preceded the last page.
     const CommandSize size{.reply_bytes =
@@ -250,23 +270,13 @@ void RespConnection::RunNodes(Arguments) {
 void RespConnection::RunItem(Arguments arguments) {
   pb::InspectRequest request;
   request.set_item_id(ParseOnlyId("KNN.ITEM", arguments));
-  RunExclusively([request](node::Service& service) { return service.InspectId(request); },
-                 [](RespWriter& writer, const pb::InspectReply& reply) {
-                   reply.is_present() ? writer.WriteRecord(reply, {"vector", "shard", "expire_time_ms",
-                                                                   "is_hot", "snapshot"})
-                                      : writer.WriteNil();
-                 });
+  RunExclusively([request](node::Service& service) { return service.InspectId(request); }, WriteStoredItem);
 }
 
 void RespConnection::RunUser(Arguments arguments) {
   pb::InspectRequest request;
   request.set_user_id(ParseOnlyId("KNN.USER", arguments));
-  RunExclusively([request](node::Service& service) { return service.InspectId(request); },
-                 [](RespWriter& writer, const pb::InspectReply& reply) {
-                   reply.is_present() ? writer.WriteRecord(reply, {"vector", "shard", "list_length",
-                                                                   "ball_score", "snapshot"})
-                                      : writer.WriteNil();
-                 });
+  RunExclusively([request](node::Service& service) { return service.InspectId(request); }, WriteStoredUser);
 }
 
 void RespConnection::RunAdmin(Arguments arguments) {

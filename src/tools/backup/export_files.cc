@@ -18,6 +18,8 @@ ExportFiles::ExportFiles(const ExportOptions& options, Manifest manifest,
   if (options.list_format == ListFormat::kParquet) AddParquetListFile(options.has_signed_ids);
   options.has_signed_ids ? AddArrayFiles<int64_t>(options) : AddArrayFiles<uint64_t>(options);
   if (options.with_vectors) {
+    AddLabelFile(kItemLabelsFile, LabelKind::kLabels);
+    AddLabelFile(kUserFiltersFile, LabelKind::kFilter);
     files_.push_back({kOffsetsFile, [](const pb::ExportReply&) {},
                       std::bind_front(WriteOffsetsFile, directory_ / kOffsetsFile, offsets)});
   }
@@ -90,6 +92,23 @@ void ExportFiles::AddPaddedListFile(const char* name, BlobGetter get_lists, T pa
     writer->AppendRows(lengths.size(), values);
   };
   files_.push_back({name, append_page, [writer] { writer->Commit(); }});
+}
+
+void ExportFiles::AddLabelFile(const char* name, LabelKind kind) {
+  const auto file =
+      std::make_shared<formats::OutputFile>(directory_ / name, formats::OutputFile::Mode::kCreatePrivate);
+  const auto append_page = [file, kind](const pb::ExportReply& page) {
+    const bool is_filter = kind == LabelKind::kFilter;
+    const LabelColumn column = is_filter ? GetUserFilters(page) : GetItemLabels(page);
+    std::string text;
+    for (size_t row = 0; row < (is_filter ? page.user_ids() : page.item_ids()).size() / sizeof(uint64_t);
+         ++row) {
+      AppendLabelJson(text, kind, column.GetRow(row));
+      text += '\n';
+    }
+    file->AppendBytes(text);
+  };
+  files_.push_back({name, append_page, [file] { file->Commit(); }});
 }
 
 void ExportFiles::AddParquetListFile(bool has_signed_ids) {

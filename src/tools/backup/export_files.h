@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/api.pb.h"
+#include "protocol/label_json.h"
 #include "tools/backup/export.h"
 #include "tools/client/client.h"
 #include "tools/import/manifest.h"
@@ -37,6 +38,7 @@ class ExportFiles {
                    std::optional<uint64_t> column_count = std::nullopt);
   template <typename T>
   void AddPaddedListFile(const char* name, BlobGetter get_lists, T padding);
+  void AddLabelFile(const char* name, LabelKind kind);
   void AddParquetListFile(bool has_signed_ids);
 
   std::filesystem::path directory_;

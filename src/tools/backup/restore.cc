@@ -99,6 +99,7 @@ void VerifyChecksums(const std::filesystem::path& directory, const Manifest& man
   std::vector names = {kItemVectorsFile, kItemIdsFile, kExpireTimesFile, kUserVectorsFile, kUserIdsFile};
   if (manifest.format_version > 1)
     names.insert(names.end(), {kExcludedUserIdsFile, kExcludedItemIdsFile, kOffsetsFile});
+  if (manifest.format_version > 3) names.insert(names.end(), {kItemLabelsFile, kUserFiltersFile});
   ProgressBar progress_bar("Verifying", names.size());
   for (const char* name : names) {
     const auto entry = manifest.file_checksums.find(name);
@@ -113,12 +114,17 @@ void VerifyChecksums(const std::filesystem::path& directory, const Manifest& man
   }
 }
 
-ImportInput ListRowFiles(const std::filesystem::path& directory) {
-  return {
+ImportInput ListRowFiles(const std::filesystem::path& directory, const Manifest& manifest) {
+  ImportInput input{
       .items = {{directory / kItemVectorsFile}, {directory / kItemIdsFile}, {directory / kExpireTimesFile}},
       .users = {{directory / kUserVectorsFile}, {directory / kUserIdsFile}},
       .table = {.has_signed_ids = true},
       .is_restore = true};
+  if (manifest.format_version > 3) {
+    input.items.labels = {directory / kItemLabelsFile};
+    input.users.labels = {directory / kUserFiltersFile};
+  }
+  return input;
 }
 
 // Returns the request for a snapshot at `cutoff_time_ms` that has the time source of the backup's snapshot.
@@ -165,7 +171,8 @@ void RunRestore(const RestoreOptions& options) {
   if (!exists(options.send.progress_file)) CheckClusterIsEmpty(cluster);
 
   VerifyChecksums(options.directory, manifest);
-  ImportPlan plan = CheckInput({.send = options.send, .input = ListRowFiles(options.directory)}, cluster);
+  ImportPlan plan =
+      CheckInput({.send = options.send, .input = ListRowFiles(options.directory, manifest)}, cluster);
   const bool has_feed_state = manifest.format_version > 1;
   const client::SourceOffsets offsets =
       has_feed_state ? ReadOffsetsFile(options.directory / kOffsetsFile) : client::SourceOffsets();

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "tools/benchmarking/label_workload.h"
 #include "tools/workload/synthetic_source.h"
 
 namespace snapknn::benchmarking {
@@ -24,6 +25,7 @@ struct BenchOptions {
   workload::Distribution distribution = workload::Distribution::kOverlapping;
   std::filesystem::path users_file;  // Both or neither. They replace `distribution`.
   std::filesystem::path items_file;
+  FilterWorkload filters = FilterWorkload::kNone;
 
   // The user and item counts are `scale` times the full size. So are the change rates, except in a slice.
   double scale = 0.001;

@@ -103,6 +103,7 @@ class Benchmark {
     return {{"workload", options_.items_file.empty()
                              ? std::string(workload::GetDistributionName(options_.distribution))
                              : options_.items_file.string()},
+            {"filters", GetFilterWorkloadName(options_.filters)},
             {"seed", options_.seed},
             {"node_count", config_.node_count},
             {"shard_count", config_.shard_count},
@@ -125,9 +126,10 @@ class Benchmark {
   // marks an empty cluster with the offset of a source whose name describes the load.
   void ClaimCluster() {
     const std::string name = fmt::format(
-        "snapknn-bench/{}/{}/{}/{}/{}",
+        "snapknn-bench/{}/{}/{}/{}/{}/{}",
         options_.items_file.empty() ? workload::GetDistributionName(options_.distribution) : "files",
-        options_.seed, size_.user_count, size_.item_count, options_.keeps_roles);
+        options_.seed, size_.user_count, size_.item_count, options_.keeps_roles,
+        GetFilterWorkloadName(options_.filters));
     const pb::ClusterStatus status = client_.GetStatus();
     const bool accepts_own_rows = options_.resumes || options_.load_part;
     const bool is_marked = client_.GetOffset(name) > 0;
@@ -138,8 +140,9 @@ class Benchmark {
       throw Error(
           ErrorCode::kInvalid,
           "bench needs {}, but this one has {} published users, {} published items and {} unprocessed bytes",
-          accepts_own_rows ? "a cluster that it has loaded with the same workload, seed, size and roles"
-                           : "an empty cluster",
+          accepts_own_rows
+              ? "a cluster that it has loaded with the same workload, filters, seed, size and roles"
+              : "an empty cluster",
           record.user_count(), record.item_count(), status.backlog_bytes());
     }
     pb::WriteRequest request;

@@ -38,6 +38,7 @@ pb::WriteRequest EncodeChange(const Dataset& dataset, const Change& change, bool
     AppendValue(*request.mutable_excluded_user_ids(), user_id);
     AppendValue(*request.mutable_excluded_item_ids(), item_id);
   }
+  dataset.GetLabelSource().CompleteRequest(request);
   return request;
 }
 

@@ -64,8 +64,13 @@ Dataset::Dataset(DatasetSettings settings, double fan_share, double sparse_share
 }
 
 Dataset::Dataset(const BenchOptions& options, const WorkloadSize& size, uint32_t dimension)
-    : Dataset({options.seed, options.distribution, options.users_file, options.items_file, dimension,
-               size.item_count},
+    : Dataset({.seed = options.seed,
+               .distribution = options.distribution,
+               .users_file = options.users_file,
+               .items_file = options.items_file,
+               .dimension = dimension,
+               .window_item_count = size.item_count,
+               .filters = options.filters},
               options.fan_share, options.sparse_share) {}
 
 std::vector<float> Dataset::ReadItems(std::span<const uint64_t> item_ids) const {

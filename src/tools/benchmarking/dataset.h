@@ -22,6 +22,7 @@ struct DatasetSettings {
   uint64_t window_item_count = 0;
   uint64_t first_drifting_row = UINT64_MAX;
   uint64_t first_one_hot_row = UINT64_MAX;
+  FilterWorkload filters = FilterWorkload::kNone;
 };
 
 // The const methods are thread-safe. Vectors are row-major.
@@ -34,6 +35,7 @@ class Dataset {
   const DatasetSettings& GetSettings() const { return settings_; }
   uint32_t GetDimension() const { return base_->GetDimension(); }
   const workload::StormSource& GetStormSource() const { return communities_.front(); }
+  LabelSource GetLabelSource() const { return {settings_.filters, settings_.seed}; }
 
   std::vector<float> ReadItems(std::span<const uint64_t> item_ids) const;
   std::vector<float> ReadUsers(std::span<const UserUpdate> users) const;

@@ -14,7 +14,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr int64_t kFormatVersion = 1;
+constexpr int64_t kFormatVersion = 2;
 constexpr uint64_t kItemsPerTask = 8192;
 
 template <typename T>
@@ -50,7 +50,8 @@ json::object EncodeDataset(const DatasetSettings& settings) {
           {"dimension", settings.dimension},
           {"window_item_count", settings.window_item_count},
           {"first_drifting_row", settings.first_drifting_row},
-          {"first_one_hot_row", settings.first_one_hot_row}};
+          {"first_one_hot_row", settings.first_one_hot_row},
+          {"filters", GetFilterWorkloadName(settings.filters)}};
 }
 
 DatasetSettings DecodeDataset(const json::value& settings) {
@@ -61,7 +62,8 @@ DatasetSettings DecodeDataset(const json::value& settings) {
           .dimension = ReadField<uint32_t>(settings, "dimension"),
           .window_item_count = ReadField<uint64_t>(settings, "window_item_count"),
           .first_drifting_row = ReadField<uint64_t>(settings, "first_drifting_row"),
-          .first_one_hot_row = ReadField<uint64_t>(settings, "first_one_hot_row")};
+          .first_one_hot_row = ReadField<uint64_t>(settings, "first_one_hot_row"),
+          .filters = ParseFilterWorkload(ReadField<std::string>(settings, "filters"))};
 }
 
 }  // namespace
@@ -85,11 +87,13 @@ void VerifySample(const Sample& sample, ParallelRunner& runner) {
       task_ranges.emplace_back(id, std::min(id + kItemsPerTask, end_id));
   }
   verify::BruteForce expected({dataset.GetDimension(), sample.metric}, sample.k, actual.user_vectors,
-                              std::move(excluded_item_ids));
+                              std::move(excluded_item_ids),
+                              dataset.GetLabelSource().CreateFilters(actual.user_ids));
   runner.RunTasks(task_ranges.size(), [&](size_t task) {
     std::vector<uint64_t> item_ids(task_ranges[task].second - task_ranges[task].first);
     std::iota(item_ids.begin(), item_ids.end(), task_ranges[task].first);
-    expected.AddItems(item_ids, dataset.ReadItems(item_ids));
+    expected.AddItems(item_ids, dataset.ReadItems(item_ids),
+                      dataset.GetLabelSource().CreateLabels(item_ids).GetColumn());
   });
   verify::CompareLists(actual, expected);
 }

@@ -140,14 +140,16 @@ std::vector<uint64_t> SnapshotChecker::SelectChangedUsers(client::Client& client
                                                           std::span<const uint64_t> user_ids,
                                                           std::span<const ItemInsert> inserts) const {
   const std::vector<client::UserList> old_lists = ReadLists(client, user_ids, snapshot_ - 1);
-  verify::BruteForce best_inserts(config_.space, 1, ReadUsers(user_ids));
+  verify::BruteForce best_inserts(config_.space, 1, ReadUsers(user_ids), /*excluded_item_ids=*/{},
+                                  dataset_.GetLabelSource().CreateFilters(user_ids));
   inserts = inserts.last(std::min(inserts.size(), kMaxTestedInserts));
   runner_.RunTasks((inserts.size() + kInsertsPerTask - 1) / kInsertsPerTask, [&](size_t task) {
     std::vector<uint64_t> item_ids;
     const size_t end = std::min(inserts.size(), (task + 1) * kInsertsPerTask);
     for (size_t index = task * kInsertsPerTask; index < end; ++index)
       item_ids.push_back(inserts[index].item_id);
-    best_inserts.AddItems(item_ids, dataset_.ReadItems(item_ids));
+    best_inserts.AddItems(item_ids, dataset_.ReadItems(item_ids),
+                          dataset_.GetLabelSource().CreateLabels(item_ids).GetColumn());
   });
 
   std::vector<uint64_t> changed_ids;

@@ -10,12 +10,13 @@
 
 #include "base/bytes.h"
 #include "protocol/cluster_config.h"
+#include "protocol/label_json.h"
 #include "tools/client/channel.h"
 
 namespace snapknn::client {
 namespace {
 
-// The arguments of a command. Strings are borrowed; numbers are formatted and owned.
+// The arguments of a command. Strings are borrowed; numbers and JSON are formatted and owned.
 class Command {
  public:
   explicit Command(std::string_view name) : arguments_{name} {}
@@ -26,6 +27,8 @@ class Command {
     return *this;
   }
 
+  void AddJson(std::string json) { arguments_.push_back(texts_.emplace_back(std::move(json))); }
+
   const std::vector<std::string_view>& GetArguments() const { return arguments_; }
 
  private:
@@ -33,11 +36,11 @@ class Command {
   template <typename Number>
     requires std::is_arithmetic_v<Number>
   std::string_view ConvertArgument(Number number) {
-    return numbers_.emplace_back(fmt::format("{}", number));
+    return texts_.emplace_back(fmt::format("{}", number));
   }
 
   std::vector<std::string_view> arguments_;
-  std::deque<std::string> numbers_;
+  std::deque<std::string> texts_;
 };
 
 // Integers from 2^53 on arrive as decimal strings.
@@ -161,6 +164,9 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
   if (!request.item_ids().empty()) {
     command.AddArguments("ITEMS", request.item_ids(), request.item_vectors());
     if (request.has_expire_times()) command.AddArguments("EXPIREAT", request.expire_times());
+    if (!request.item_labels().empty())
+      command.AddArguments("LABELS").AddJson(
+          FormatColumnJson(LabelKind::kLabels, GetItemLabels(request), request.item_ids()));
   }
   if (!request.expired_item_ids().empty()) command.AddArguments("EXPIRE", request.expired_item_ids());
   if (!request.user_ids().empty()) command.AddArguments("USERS", request.user_ids(), request.user_vectors());
@@ -171,6 +177,12 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
   if (!request.updated_item_ids().empty()) {
     command.AddArguments("UPDATEITEMS", request.updated_item_ids(), request.updated_item_vectors());
   }
+  if (const std::string& ids = request.relabeled_item_ids(); !ids.empty())
+    command.AddArguments("RELABEL", ids)
+        .AddJson(FormatColumnJson(LabelKind::kLabels, GetRelabeledLabels(request), ids));
+  if (const std::string& ids = request.filtered_user_ids(); !ids.empty())
+    command.AddArguments("FILTERS", ids)
+        .AddJson(FormatColumnJson(LabelKind::kFilter, GetUserFilters(request), ids));
   if (request.has_source()) {
     const pb::WriteRequest::Source& source = request.source();
     command.AddArguments("SOURCE", source.name(), source.expected_offset(), source.next_offset());
@@ -218,6 +230,8 @@ SearchResult Client::SearchItems(const SearchQuery& query) {
   command.AddArguments("WITHSCORES", "FORMAT", "BLOB");
   if (query.after) command.AddArguments("AFTER", query.after->score, query.after->item_id);
   if (!query.excluded_item_ids.empty()) command.AddArguments("EXCLUDE", ViewBytes(query.excluded_item_ids));
+  if (!query.filter.empty())
+    command.AddArguments("FILTER").AddJson(FormatLabelJson(LabelKind::kFilter, query.filter));
   if (!query.vector.empty()) command.AddArguments("VECTOR", ViewBytes(query.vector));
   if (query.user_id) command.AddArguments("USER", *query.user_id);
   if (query.item_id) command.AddArguments("ITEM", *query.item_id);
@@ -294,8 +308,10 @@ pb::ExportReply Client::ExportShard(const pb::ExportRequest& request) {
   if (request.with_users()) command.AddArguments("USERS");
   if (request.with_lists()) command.AddArguments("LISTS");
   if (request.with_items()) command.AddArguments("ITEMS");
-  return ConvertRecord<pb::ExportReply>(
+  auto page = ConvertRecord<pb::ExportReply>(
       channel_->RunCommand(command.GetArguments(), {.doubles_request_timeout = true}));
+  ParseExportJson(page);
+  return page;
 }
 
 SourceOffsets Client::ExportOffsets(const pb::PinRequest& pin) {

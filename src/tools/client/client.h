@@ -42,6 +42,7 @@ struct SearchQuery {
   std::optional<uint64_t> min_snapshot;
   std::optional<Cursor> after;
   std::vector<uint64_t> excluded_item_ids;
+  std::string filter;  // In the encoding of protocol/labels.h.
 };
 
 struct SearchResult {

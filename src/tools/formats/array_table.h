@@ -1,4 +1,4 @@
-// Reads a vector array, with its ID and expire time arrays, as one table.
+// Reads a vector array, with its ID and expire time arrays and its labels, as one table.
 #pragma once
 
 #include <filesystem>
@@ -13,6 +13,7 @@ struct ArrayPaths {
   std::filesystem::path vectors;
   std::filesystem::path ids;
   std::filesystem::path expire_times;
+  std::filesystem::path labels;  // It has one line of JSON per row, with a value of TableOptions::label_kind.
 };
 
 // Throws Error(kInvalid) if the row counts differ. Errors name the zero-based row.

@@ -133,9 +133,11 @@ CsvHeader ParseCsvHeader(std::string_view text, const TableOptions& options) {
   std::optional<size_t> id_index = find_unique_column(options.id_column);
   const std::optional<size_t> vector_index = find_unique_column(options.vector_column);
   if (!options.expire_column.empty()) header.expire_index = find_unique_column(options.expire_column);
+  if (!options.label_column.empty()) header.label_index = find_unique_column(options.label_column);
+  const size_t optional_count = header.expire_index.has_value() + header.label_index.has_value();
   // The index of a pandas table holds the IDs if no other column can.
   header.has_inferred_ids =
-      options.may_infer_ids && !id_index && names[0].empty() && names.size() == (header.expire_index ? 3 : 2);
+      options.may_infer_ids && !id_index && names[0].empty() && names.size() == 2 + optional_count;
   if (header.has_inferred_ids) id_index = 0;
   if (!options.has_header && id_index && vector_index) CheckFirstLineIsNoHeader(record);
   if (options.has_header && !(id_index && vector_index)) CheckFirstLineIsNoRow(text, header.dialect);

@@ -19,6 +19,7 @@ struct CsvHeader {
   size_t id_index = 0;
   size_t vector_index = 0;
   std::optional<size_t> expire_index;
+  std::optional<size_t> label_index;
   bool has_inferred_ids = false;  // The IDs are an unnamed pandas index, which no flag selected.
 };
 

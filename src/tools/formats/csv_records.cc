@@ -1,6 +1,7 @@
 #include "tools/formats/csv_records.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <utility>
@@ -63,6 +64,15 @@ void TakeCsvRecord(std::string_view& text, const CsvDialect& dialect, CsvRecord&
   }
   record.text = text.substr(0, line_end);
   text.remove_prefix(std::min(line_end + 1, text.size()));
+}
+
+std::string UnescapeField(const CsvRecord& record, size_t index, CsvQuoting quoting) {
+  const std::string_view field = record.fields[index];
+  const size_t offset = field.data() - record.text.data();
+  if (offset == 0 || record.text[offset - 1] != '"') return std::string(field);
+  const absl::string_view text(field.data(), field.size());
+  return quoting == CsvQuoting::kBackslash ? absl::StrReplaceAll(text, {{"\\\\", "\\"}, {"\\\"", "\""}})
+                                           : absl::StrReplaceAll(text, {{"\"\"", "\""}});
 }
 
 CsvBlockReader::CsvBlockReader(const std::filesystem::path& path) : lines_(path) {}

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -34,6 +35,9 @@ struct CsvRecord {
 
 // Removes the first record from `text`, and stores it in `record`, whose memory is reused.
 void TakeCsvRecord(std::string_view& text, const CsvDialect& dialect, CsvRecord& record);
+
+// Returns the value of field `index` without the escapes of a quoted field.
+std::string UnescapeField(const CsvRecord& record, size_t index, CsvQuoting quoting);
 
 inline bool HasBackslashQuote(const CsvRecord& record) {
   return record.text.find("\\\"") != std::string_view::npos;

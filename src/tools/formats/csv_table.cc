@@ -63,7 +63,8 @@ bool HasSeveralRows(const CsvRecord& record, const CsvHeader& header, CsvQuoting
 bool HaveDifferentValues(const CsvRecord& record, const CsvRecord& other, const CsvHeader& header) {
   const auto is_different = [&](size_t index) { return other.fields[index] != record.fields[index]; };
   return is_different(header.id_index) || is_different(header.vector_index) ||
-         (header.expire_index && is_different(*header.expire_index));
+         (header.expire_index && is_different(*header.expire_index)) ||
+         (header.label_index && is_different(*header.label_index));
 }
 
 // Text after a closing quote is harmless in a value such as "Night" train or "a \"b\" c". Returns whether it
@@ -159,15 +160,19 @@ void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& bl
   std::vector<std::string_view> unread_columns;
   std::vector<size_t> unread_indices;
   for (size_t index = 0; index < header.names.size(); ++index) {
-    if (index == header.id_index || index == header.vector_index || index == header.expire_index) continue;
+    if (index == header.id_index || index == header.vector_index || index == header.expire_index ||
+        index == header.label_index)
+      continue;
     unread_columns.push_back(header.names[index]);
     unread_indices.push_back(index);
   }
   std::vector<std::string_view> filled_columns;
+  std::string labels;
   RowDecoder decoder(file->options,
                      {.path = file->path,
                       .has_expire_column = header.expire_index.has_value(),
-                      .unread_columns = unread_columns},
+                      .unread_columns = unread_columns,
+                      .has_label_column = header.label_index.has_value()},
                      "line");
   CsvRecord record;
   uint64_t line_number = block.first_line_number;
@@ -191,10 +196,12 @@ void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& bl
     for (const size_t index : unread_indices) {
       if (!IsMissingValue(record.fields[index])) filled_columns.push_back(header.names[index]);
     }
+    if (header.label_index) labels = UnescapeField(record, *header.label_index, header.dialect.quoting);
     const RowFields fields{.id = record.fields[header.id_index],
                            .expire_time = header.expire_index ? record.fields[*header.expire_index] : "",
                            .vector = record.fields[header.vector_index],
-                           .filled_columns = filled_columns};
+                           .filled_columns = filled_columns,
+                           .labels = labels};
     try {
       decoder.VisitRow(fields, line_number, visit);
     } catch (const Error& error) {

@@ -1,8 +1,9 @@
-"""Encodes Arrow arrays of IDs, expire times and vectors as the buffer pairs that read_parquet.py describes.
+"""Encodes Arrow arrays of IDs, expire times, vectors and labels as the buffer pairs of read_parquet.py.
 
 A column of an unsupported type raises ValueError, whose message names the remedy.
 """
 
+import json
 import struct
 
 import pyarrow as pa
@@ -82,6 +83,42 @@ def encode_times(array: pa.Array, name: str) -> Frame:
         integers = pc.if_else(is_in_range, array, 0.0).cast(pa.int64(), safe=False)
         array = pc.if_else(is_in_range, integers.cast(pa.string()), array.cast(pa.string()))
     return encode_text(array)
+
+
+def format_json(array: pa.Array, name: str) -> pa.Array:
+    """Returns the JSON text of each value of an array of strings, or of lists and structs of them."""
+    array = get_plain_array(array)
+    if is_text(array.type):
+        array = array.cast(pa.string())
+        if pc.any(pc.match_substring_regex(array, r'["\\\x00-\x1f]')).as_py():
+            return pa.array(map(json.dumps, array.to_pylist()), pa.string())
+        text = pc.binary_join_element_wise('"', array, '"', "")
+    elif pa.types.is_struct(array.type):
+        values = [format_json(field, name) for field in array.flatten()]
+        if [field.name for field in array.type] in (["element"], ["item"]):  # BigQuery wraps list elements.
+            return values[0]
+        members = [
+            pc.binary_join_element_wise(json.dumps(field.name), value, ":")
+            for field, value in zip(array.type, values, strict=True)
+        ]
+        text = pc.binary_join_element_wise("{", pc.binary_join_element_wise(*members, ","), "}", "")
+    elif hasattr(array.type, "value_type") and not pa.types.is_map(array.type):
+        ends = pc.cumulative_sum(pc.list_value_length(array).fill_null(0).cast(pa.int32()))
+        offsets = pa.concat_arrays([pa.array([0], pa.int32()), ends])
+        lists = pa.ListArray.from_arrays(offsets, format_json(array.flatten(), name))
+        text = pc.binary_join_element_wise("[", pc.binary_join(lists, ","), "]", "")
+    elif array.null_count == len(array):  # A writer may infer any element type for empty lists.
+        text = pa.nulls(len(array), pa.string())
+    else:
+        raise ValueError(
+            f'column "{name}" has values of type {array.type}; write labels as lists of strings, '
+            "and filters as structs or as JSON text"
+        )
+    return pc.if_else(array.is_valid(), text, "null")
+
+
+def encode_labels(array: pa.Array, name: str) -> Frame:
+    return encode_text(array if is_text(array.type) else format_json(array, name))
 
 
 def is_spark_vector(data_type: pa.DataType) -> bool:

@@ -11,6 +11,7 @@
 #include "tools/formats/column_errors.h"
 #include "tools/formats/field_text.h"
 #include "tools/formats/json_array.h"
+#include "tools/formats/label_text.h"
 #include "tools/formats/line_reader.h"
 #include "tools/formats/small_decimal.h"
 
@@ -71,10 +72,20 @@ class RowParser {
     constexpr std::string_view kSubject = "the object has no field";
     if (!has_id_) ThrowMissingColumn(kSubject, options_, ColumnRole::kId, unread_fields_);
     if (!has_vector_) ThrowMissingColumn(kSubject, options_, ColumnRole::kVector, unread_fields_);
+    if (row_.has_label_column) ParseLabels();
     row_.vector = vector_;
     row_.unread_columns = unread_fields_;
     row_.filled_columns = filled_fields_;
     return row_;
+  }
+
+  void ParseLabels() {
+    try {
+      row_.labels = labels_ = ParseLabelText(options_.label_kind, label_text_);
+    } catch (const Error& error) {
+      throw Error(ErrorCode::kInvalid, "{} of ID {}: {}", QuoteText(options_.label_column),
+                  FormatId(row_.id, options_.has_signed_ids).c_str(), error.what());
+    }
   }
 
   // NOLINTBEGIN(misc-no-recursion): kMaxDepth bounds the recursion.
@@ -98,6 +109,9 @@ class RowParser {
     } else if (match_name(options_.expire_column, row_.has_expire_column)) {
       row_.expire_text = GetScalarText(value, ColumnRole::kExpireTime);
       row_.expire_time_ms = ParseExpireTime(row_.expire_text);
+    } else if (match_name(options_.label_column, row_.has_label_column)) {
+      label_text_ = value.raw_json_token().starts_with('"') ? value.get_string().value()
+                                                            : simdjson::to_json_string(value).value();
     } else if (depth < kMaxDepth && value.raw_json_token().starts_with('{')) {
       ParseFields(value.get_object(), name, depth + 1);
     } else {
@@ -199,6 +213,8 @@ class RowParser {
   bool has_id_ = false;
   bool has_vector_ = false;
   std::vector<float> vector_;
+  std::string_view label_text_;
+  std::string labels_;
   std::deque<std::string> nested_names_;
   size_t nested_name_count_ = 0;
   std::vector<std::string_view> unread_fields_;

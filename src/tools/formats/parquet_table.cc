@@ -38,6 +38,8 @@ enum BufferIndex : uint8_t {
   kTimes,
   kVectorSizes,
   kVectors,
+  kLabelSizes,
+  kLabels,
   kFieldRows,
   kFieldNameSizes,
   kFieldNames,
@@ -95,20 +97,24 @@ void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const Tabl
   ValueCursor ids(frame[kIdSizes], frame[kIds]);
   ValueCursor times(frame[kTimeSizes], frame[kTimes]);
   ValueCursor vectors(frame[kVectorSizes], frame[kVectors]);
+  ValueCursor labels(frame[kLabelSizes], frame[kLabels]);
   ValueCursor field_names(frame[kFieldNameSizes], frame[kFieldNames]);
   const std::vector<uint64_t> field_rows = CopyArray<uint64_t>(frame[kFieldRows]);
   auto field_row = field_rows.begin();
   std::vector<std::string_view> filled_columns;
 
-  RowDecoder decoder(
-      options,
-      {.path = frame[kPath], .has_expire_column = times.HasValue(), .unread_columns = unread_columns}, "row");
+  RowDecoder decoder(options,
+                     {.path = frame[kPath],
+                      .has_expire_column = times.HasValue(),
+                      .unread_columns = unread_columns,
+                      .has_label_column = labels.HasValue()},
+                     "row");
   for (uint64_t row_index = header.first_row; ids.HasValue(); ++row_index) {
     filled_columns.clear();
     for (; field_row != field_rows.end() && header.first_row + *field_row == row_index; ++field_row)
       filled_columns.push_back(field_names.TakeValue());
     decoder.VisitRow({ids.TakeValue(), times.TakeValue(), vectors.TakeValue(),
-                      header.kind == FrameKind::kTextVectors, filled_columns},
+                      header.kind == FrameKind::kTextVectors, filled_columns, labels.TakeValue()},
                      row_index, visit);
   }
 }
@@ -116,7 +122,7 @@ void VisitFrame(const std::shared_ptr<const TableFrame>& frame_owner, const Tabl
 std::vector<std::string> BuildScriptArguments(const TableOptions& options, ChunkSize chunk_size) {
   std::vector<std::string> arguments = options.ignored_columns;
   arguments.insert(arguments.begin(), {options.id_column, options.vector_column, options.expire_column,
-                                       std::to_string(chunk_size.row_count),
+                                       options.label_column, std::to_string(chunk_size.row_count),
                                        options.may_infer_ids ? GetColumnFlag(options, ColumnRole::kId) : "",
                                        std::to_string(kMaxRowNumberDigitCount), kExpireNamePattern});
   arguments.emplace_back(kExpireFieldsModule);

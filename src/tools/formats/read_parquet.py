@@ -1,15 +1,15 @@
 """Decodes Parquet files for parquet_table.cc, which embeds this script and validates the rows.
 
-The arguments are ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN CHUNK_ROW_COUNT ID_FLAG ROW_NUMBER_DIGIT_COUNT
-EXPIRE_NAME_PATTERN, and then the names of the ignored columns.
+The arguments are ID_COLUMN VECTOR_COLUMN EXPIRE_COLUMN LABEL_COLUMN CHUNK_ROW_COUNT ID_FLAG
+ROW_NUMBER_DIGIT_COUNT EXPIRE_NAME_PATTERN, and then the names of the ignored columns.
 ID_FLAG is the flag that selects an index, or is empty if no index may replace ID_COLUMN. Standard input has
 the paths, each followed by NUL. A failure is one line on standard error.
 
-Standard output is a sequence of frames. A frame is the sizes of 13 buffers as uint64, and then the
+Standard output is a sequence of frames. A frame is the sizes of 15 buffers as uint64, and then the
 buffers: the path; the index of the first row and the FrameKind, as uint64; and two buffers
-each for the names of the unread columns, the IDs, the expire times and the vectors. The first of such a
-pair has each value's size in bytes as int32, and the second has the concatenated values. A null has size 0.
-IDs and times are always text, so that they are parsed by the same code as those of every other format.
+each for the names of the unread columns, the IDs, the expire times, the vectors, and the labels or filters.
+The first of such a pair has each value's size in bytes as int32, and the second has the concatenated values.
+A null has size 0. All but the vectors are always text, so that every format shares their parsers.
 The last three buffers are those of expire_fields.py.
 """
 
@@ -31,6 +31,7 @@ import pyarrow.compute as pc
 from encode_columns import (
     Frame,
     encode_ids,
+    encode_labels,
     encode_text,
     encode_times,
     encode_vectors,
@@ -81,11 +82,12 @@ class Columns:
     id: str
     vector: str
     expire_time: str | None
+    labels: str | None
     unread: tuple[str, ...] = ()
     is_id_inferred: bool = False
 
     def list_read_names(self) -> list[str]:
-        return [self.id, self.vector, *([self.expire_time] if self.expire_time else [])]
+        return [self.id, self.vector, *filter(None, [self.expire_time, self.labels])]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -122,12 +124,14 @@ def select_columns(requested: Columns, names: list[str], index_name: str | None)
         match_name(requested.id, names),
         match_name(requested.vector, names),
         requested.expire_time and match_name(requested.expire_time, names),
+        requested.labels and match_name(requested.labels, names),
     )
     expire_time = requested.expire_time if requested.expire_time in names else None
-    columns = Columns(requested.id, requested.vector, expire_time)
-    if index_name is not None and set(names) - {requested.vector, expire_time} == {index_name}:
+    labels = requested.labels if requested.labels in names else None
+    columns = Columns(requested.id, requested.vector, expire_time, labels)
+    if index_name is not None and set(names) - {requested.vector, expire_time, labels} == {index_name}:
         columns = Columns(
-            index_name, requested.vector, expire_time, is_id_inferred=index_name != requested.id
+            index_name, requested.vector, expire_time, labels, is_id_inferred=index_name != requested.id
         )
     for name in columns.list_read_names():
         if names.count(name) > 1:
@@ -170,7 +174,7 @@ def encode_frame_start(path: str, first_row: int, kind: FrameKind, names: Iterab
 
 
 def encode_error_frame(path: str, kind: FrameKind, names: Iterable[str]) -> Frame:
-    return [*encode_frame_start(path, 0, kind, names), *[b""] * 9]
+    return [*encode_frame_start(path, 0, kind, names), *[b""] * 11]
 
 
 def encode_frame(
@@ -191,6 +195,7 @@ def encode_frame(
             else [b"", b""]
         ),
         *encode_vectors(vectors, columns.vector, first_row),
+        *(encode_labels(arrays[columns.labels], columns.labels) if columns.labels else [b"", b""]),
         *fields,
     ]
 
@@ -360,7 +365,7 @@ def write_sections(sections: Iterable[Section]) -> None:
         path, output, result = running.popleft()
         with exit_on_error(path):
             while frame := output.get():
-                sys.stdout.buffer.writelines([struct.pack("<13Q", *map(len, frame)), *frame])
+                sys.stdout.buffer.writelines([struct.pack("<15Q", *map(len, frame)), *frame])
                 sys.stdout.buffer.flush()
             result.result()
         dictionary_sizes.popleft()
@@ -390,9 +395,10 @@ class PandasBlocker:
 
 def main() -> None:
     sys.meta_path.insert(0, PandasBlocker())
-    id_column, vector_column, expire_column, row_count, id_flag, digit_count, pattern, *ignored = sys.argv[1:]
+    id_column, vector_column, expire_column, label_column = sys.argv[1:5]
+    row_count, id_flag, digit_count, pattern, *ignored = sys.argv[5:]
     settings = Settings(int(row_count), id_flag, int(digit_count), re.compile(pattern), ignored)
-    requested = Columns(id_column, vector_column, expire_column or None)
+    requested = Columns(id_column, vector_column, expire_column or None, label_column or None)
 
     def list_sections() -> Iterator[Section]:
         for path in map(os.fsdecode, sys.stdin.buffer.read().split(b"\0")[:-1]):

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "tools/formats/field_text.h"
+#include "tools/formats/label_text.h"
 
 namespace snapknn::formats {
 namespace {
@@ -28,6 +29,8 @@ void RowDecoder::VisitRow(const RowFields& fields, uint64_t number, RowVisitor v
     row_.id = ParseId(fields.id, options_.has_signed_ids);
     column = &options_.expire_column;
     if (row_.has_expire_column) row_.expire_time_ms = ParseExpireTime(fields.expire_time);
+    column = &options_.label_column;
+    if (row_.has_label_column) row_.labels = labels_ = ParseLabelText(options_.label_kind, fields.labels);
     column = &options_.vector_column;
     fields.is_vector_text ? ParseVector(fields.vector, values_) : CopyFiniteValues(fields.vector, values_);
     if (values_.empty()) {
@@ -41,9 +44,10 @@ void RowDecoder::VisitRow(const RowFields& fields, uint64_t number, RowVisitor v
     visit(row_);
     row_.unread_columns = {};
   } catch (const Error& error) {
-    throw Error(ErrorCode::kInvalid, "{}: {} {}{}: {}", row_.path, unit_, number,
-                column == nullptr ? fmt::format(" (ID {})", fields.id) : ", column " + QuoteText(*column),
-                error.what());
+    throw Error(
+        ErrorCode::kInvalid, "{}: {} {}{}{}: {}", row_.path, unit_, number,
+        column == nullptr || column == &options_.label_column ? fmt::format(" (ID {})", fields.id) : "",
+        column == nullptr ? "" : ", column " + QuoteText(*column), error.what());
   }
 }
 

@@ -15,6 +15,7 @@ struct RowFields {
   std::string_view vector;
   bool is_vector_text = true;  // Otherwise `vector` holds float32 values.
   std::span<const std::string_view> filled_columns;
+  std::string_view labels;
 };
 
 // Decodes the rows of one chunk.
@@ -33,6 +34,7 @@ class RowDecoder {
   TableRow row_;
   std::string_view unit_;
   std::vector<float> values_;
+  std::string labels_;
 };
 
 }  // namespace snapknn::formats

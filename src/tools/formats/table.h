@@ -11,6 +11,8 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/label_json.h"
+
 namespace snapknn::formats {
 
 // An unnamed index whose first value is longer holds IDs, not row numbers.
@@ -34,6 +36,8 @@ struct TableOptions {
   std::optional<CsvQuoting> quoting;  // If it is unset, kRfc4180 is assumed and ambiguous rows are refused.
   bool may_infer_ids = true;          // A pandas index may replace a missing `id_column`.
   std::vector<std::string> ignored_columns;  // Parquet does not decode these.
+  std::string label_column;  // It holds values of `label_kind`. If it is empty, none are read.
+  LabelKind label_kind = LabelKind::kLabels;
 };
 
 // Limits the size of a chunk. Binary formats count rows, and text formats count both bytes and rows.
@@ -54,7 +58,9 @@ struct TableRow {
   std::span<const std::string_view> unread_columns;
   // The unread columns that are not null in this row. Parquet reports only those with expire time names.
   std::span<const std::string_view> filled_columns;
-  std::string_view expire_text;  // It is empty for arrays.
+  std::string_view expire_text;   // It is empty for arrays.
+  std::string_view labels;        // The labels or the filter, in the encoding of protocol/labels.h.
+  bool has_label_column = false;  // It is also true if the value is null.
 };
 
 using RowVisitor = absl::FunctionRef<void(const TableRow&)>;

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/thread_pool.h"
+#include "protocol/label_json.h"
 #include "tools/client/client.h"
 #include "tools/import/job_streams.h"
 #include "tools/import/progress_bar.h"
@@ -25,7 +26,27 @@ pb::WriteRequest SliceRequest(const pb::WriteRequest& request, uint64_t row_coun
   if (request.has_expire_times()) slice.set_expire_times(slice_blob(request.expire_times()));
   slice.set_user_ids(slice_blob(request.user_ids()));
   slice.set_user_vectors(slice_blob(request.user_vectors()));
+  slice.set_filtered_user_ids(slice_blob(request.filtered_user_ids()));
+  const auto slice_column = [&](LabelColumn column, std::string* ends, std::string* data) {
+    for (uint64_t row = range.begin; row < range.end && !column.data.empty(); ++row)
+      SetColumnRow(*ends, *data, row - range.begin, column.GetRow(row));
+  };
+  slice_column(GetItemLabels(request), slice.mutable_item_label_ends(), slice.mutable_item_labels());
+  slice_column(GetUserFilters(request), slice.mutable_user_filter_ends(), slice.mutable_user_filters());
   return slice;
+}
+
+// Returns the end of the rows of `range` that fit kMaxRequestRowBytes together with their labels or filters.
+uint64_t FindEndWithLabels(const pb::WriteRequest& request, size_t row_bytes, RowRange range) {
+  const bool has_filters = !request.filtered_user_ids().empty();
+  if (!has_filters && request.item_labels().empty()) return range.end;
+  const LabelColumn column = has_filters ? GetUserFilters(request) : GetItemLabels(request);
+  size_t byte_count = 0;
+  for (uint64_t row = range.begin; row < range.end; ++row) {
+    byte_count += row_bytes + EstimateLabelJsonBytes(column.GetRow(row));
+    if (byte_count > kMaxRequestRowBytes && row > range.begin) return row;
+  }
+  return range.end;
 }
 
 class BatchSender {
@@ -77,6 +98,7 @@ class BatchSender {
                       std::max<uint64_t>(std::min(plan_.batch_bytes, kMaxRequestRowBytes) /
                                              ComputeRowBytes(plan_.rules.space.dimension),
                                          1)});
+        range.end = FindEndWithLabels(all_rows, ComputeRowBytes(plan_.rules.space.dimension), range);
       }
       pb::WriteRequest slice;
       const bool is_whole_batch = range.end - range.begin == batch.row_count;

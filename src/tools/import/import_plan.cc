@@ -15,6 +15,7 @@
 #include "base/mutex.h"
 #include "protocol/cluster_config.h"
 #include "protocol/time_limits.h"
+#include "tools/formats/field_text.h"
 #include "tools/import/job_streams.h"
 #include "tools/import/progress_bar.h"
 #include "tools/import/repeated_ids.h"
@@ -28,19 +29,38 @@ constexpr size_t kMaxTextBytes = 16 << 20;
 // Bounds the decoded size of a chunk of short text, such as sparse vectors.
 constexpr size_t kMaxDecodedTextBytes = 8 << 20;
 
-uint64_t HashRows(RowKind kind, const RowBatch& rows) {
-  auto hash = static_cast<uint64_t>(kind);
+uint64_t HashRows(const RowSource& source, const RowBatch& rows) {
+  auto hash = static_cast<uint64_t>(source.kind);
   for (const std::string_view blob :
        {ViewBytes(rows.ids), ViewBytes(rows.vectors), ViewBytes(rows.expire_times)}) {
     hash = XXH3_64bits_withSeed(blob.data(), blob.size(), hash);
   }
+  if (!source.has_labels) return hash;
+  for (const std::string& blob : {std::cref(rows.label_ends), std::cref(rows.labels)})
+    hash = XXH3_64bits_withSeed(blob.data(), blob.size(), hash + 1);
   return hash;
+}
+
+// A mistyped column name must not import every row without its labels or its filter.
+void CheckLabelColumns(const ImportPlan& plan, const ImportInput& input) {
+  for (const auto& [file, has_column] : plan.has_label_column) {
+    if (has_column) continue;
+    const bool is_item = file.first == RowKind::kItem;
+    throw Error(ErrorCode::kInvalid, "{}: no row has the column {} that {} names{}", file.second,
+                formats::QuoteText((is_item ? input.items : input.users).label_column),
+                is_item ? "--labels-column" : "--filter-column",
+                plan.unread_columns.empty()
+                    ? ""
+                    : fmt::format("; the unread columns are {}", fmt::join(plan.unread_columns, ", ")));
+  }
 }
 
 formats::TableOptions SelectTableOptions(const ImportInput& input, RowKind kind, const InputFiles& files) {
   formats::TableOptions table = input.table;
   table.id_column = files.id_column.value_or(table.id_column);
   table.vector_column = files.vector_column.value_or(table.vector_column);
+  table.label_column = files.label_column;
+  table.label_kind = GetLabelKind(kind);
   if (files.id_column) table.may_infer_ids = false;
   for (const NameSet* names : {&input.ignored_columns, &files.ignored_columns})
     table.ignored_columns.insert(table.ignored_columns.end(), names->begin(), names->end());
@@ -106,15 +126,17 @@ class SourceValidator {
     if (!rows.path.empty()) MergeSummaries(source.kind, rows);
     if (rows.ids.empty()) return;
     progress_bar_.AddProgress(rows.ids.size());
-    batch.content_hash = HashRows(source.kind, rows);
+    batch.content_hash = HashRows(source, rows);
     ChunkDigest digest = ComputeChunkDigest(rows, compares_files_);
     const auto expired_row_count =
         std::ranges::count_if(rows.expire_times, [&](int64_t time) { return plan_.IsExpired(time); });
     if (!source.is_array) rows.vectors.shrink_to_fit();
     const size_t byte_count = rows.vectors.capacity() * sizeof(float) +
-                              (rows.ids.capacity() + rows.expire_times.capacity()) * sizeof(uint64_t);
+                              (rows.ids.capacity() + rows.expire_times.capacity()) * sizeof(uint64_t) +
+                              rows.label_ends.capacity() + rows.labels.capacity();
 
     const MutexLock lock(mutex_);
+    if (source.has_labels) plan_.has_label_column[{source.kind, rows.path}] |= rows.has_label_column;
     plan_.expired_row_count += expired_row_count;
     if (!source.is_array && byte_count <= free_cache_bytes_) {
       free_cache_bytes_ -= byte_count;
@@ -163,6 +185,14 @@ std::string SelectRows(const std::vector<T>& values, const PlannedBatch& batch) 
   return blob;
 }
 
+// Sets `ends` and `data` to the column of `rows` without the superseded rows.
+void SelectLabels(const RowBatch& rows, const PlannedBatch& batch, std::string* ends, std::string* data) {
+  if (rows.labels.empty()) return;
+  for (size_t row = 0, selected_count = 0; row < batch.is_superseded.size(); ++row) {
+    if (!batch.is_superseded[row]) SetColumnRow(*ends, *data, selected_count++, rows.GetLabels().GetRow(row));
+  }
+}
+
 }  // namespace
 
 ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache_bytes,
@@ -201,6 +231,7 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
   const size_t item_batch_count =
       std::ranges::lower_bound(plan.batches, item_source_count, {}, &PlannedBatch::source_index) -
       plan.batches.begin();
+  CheckLabelColumns(plan, input);
   CheckExpireTimeSummaries(plan.item_time_summaries, plan.user_time_summary, input.table.expire_column,
                            input.requires_expire_column);
 
@@ -249,7 +280,7 @@ formats::TableChunk ChunkCursor::ReadChunk(const ImportPlan& plan, const Planned
 RowBatch RereadRows(const ImportPlan& plan, const PlannedBatch& batch, const formats::TableChunk& chunk) {
   const RowSource& source = plan.sources[batch.source_index];
   RowBatch rows = chunk ? ReadRowBatch(source, chunk, plan.rules, batch.is_superseded.size()) : RowBatch();
-  if (HashRows(source.kind, rows) != batch.content_hash)
+  if (HashRows(source, rows) != batch.content_hash)
     throw Error(ErrorCode::kInvalid, "{}: the rows changed during the import", source.name);
   return rows;
 }
@@ -263,11 +294,16 @@ pb::WriteRequest BuildWriteRequest(const ImportPlan& plan, const PlannedBatch& b
   if (source.kind == RowKind::kUser) {
     request.set_user_ids(SelectRows(rows.ids, batch));
     request.set_user_vectors(SelectRows(rows.vectors, batch));
+    // A restored user is new, so it needs no empty filter.
+    if (plan.rules.is_restore ? !rows.labels.empty() : source.has_labels)
+      request.set_filtered_user_ids(request.user_ids());
+    SelectLabels(rows, batch, request.mutable_user_filter_ends(), request.mutable_user_filters());
     return request;
   }
   request.set_item_ids(SelectRows(rows.ids, batch));
   request.set_item_vectors(SelectRows(rows.vectors, batch));
   if (!rows.expire_times.empty()) request.set_expire_times(SelectRows(rows.expire_times, batch));
+  SelectLabels(rows, batch, request.mutable_item_label_ends(), request.mutable_item_labels());
   return request;
 }
 

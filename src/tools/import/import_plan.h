@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -58,6 +59,8 @@ struct ImportPlan {
   SummariesByPath item_time_summaries;  // It has an entry for each file with items.
   ExpireTimeSummary user_time_summary;
   NameSet unread_columns;
+  // For each kind and file that should have labels or filters, this says whether a row has their column.
+  std::map<std::pair<RowKind, std::string>, bool> has_label_column;
   std::vector<std::string> empty_sources;
   PathList skipped_files;  // They describe a data set, and have no rows.
 };

@@ -21,9 +21,12 @@ constexpr const char* kNeighborsParquetFile = "neighbors.parquet";
 constexpr const char* kExcludedUserIdsFile = "excluded_user_ids.npy";
 constexpr const char* kExcludedItemIdsFile = "excluded_item_ids.npy";
 constexpr const char* kOffsetsFile = "offsets.txt";
+constexpr const char* kItemLabelsFile = "item_labels.jsonl";
+constexpr const char* kUserFiltersFile = "user_filters.jsonl";
 
 // Version 1 has no exclusion limit, exclusions, offsets or list lengths. Version 2 has no time source.
-constexpr int kManifestVersion = 3;
+// Version 3 has no labels or filters.
+constexpr int kManifestVersion = 4;
 
 struct Manifest {
   int format_version = kManifestVersion;

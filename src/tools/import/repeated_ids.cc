@@ -69,8 +69,10 @@ ChunkDigest ComputeChunkDigest(const RowBatch& rows, bool with_row_hashes) {
                      .is_superseded = std::vector<bool>(row_count)};
   for (size_t row = 0; row < digest.row_hashes.size(); ++row) {
     const size_t dimension = rows.vectors.size() / row_count;
+    const std::string_view labels = rows.GetLabels().GetRow(row);
     digest.row_hashes[row] =
         static_cast<uint32_t>(XXH3_64bits(&rows.vectors[row * dimension], dimension * sizeof(float)) +
+                              (labels.empty() ? 0 : MixBits(XXH3_64bits(labels.data(), labels.size()))) +
                               MixBits(rows.expire_times.empty() ? kNeverExpires : rows.expire_times[row]));
   }
   return digest;

@@ -89,6 +89,8 @@ RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk,
     if (batch.path.empty()) batch.path = row.path;
     for (const std::string_view column : row.unread_columns) add_unread_column(column);
     const int64_t expire_time_ms = checker.ResolveExpireTime(row);
+    SetColumnRow(batch.label_ends, batch.labels, batch.ids.size(), row.labels);
+    batch.has_label_column |= row.has_label_column;
     batch.ids.push_back(row.id);
     batch.lacks_expire_time.push_back(!row.expire_time_ms);
     batch.vectors.insert(batch.vectors.end(), row.vector.begin(), row.vector.end());

@@ -29,11 +29,16 @@ struct RowRules {
 };
 
 struct RowBatch {
+  LabelColumn GetLabels() const { return {label_ends, labels}; }
+
   std::vector<uint64_t> ids;
   std::vector<float> vectors;
   std::vector<int64_t> expire_times;  // It is empty, or has one time per row.
   std::vector<bool> lacks_expire_time;
-  std::string path;  // It names the file of the rows.
+  std::string label_ends;  // These two are the column of the items' labels or the users' filters.
+  std::string labels;
+  bool has_label_column = false;  // It is true if any row has that column.
+  std::string path;               // It names the file of the rows.
   ExpireTimeSummary time_summary;
   NameSet unread_columns;  // It omits the ignored columns.
 };

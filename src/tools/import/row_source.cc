@@ -124,10 +124,12 @@ RowSource CreateBackupSource(RowKind kind, const InputFiles& files, const format
                              formats::ChunkSize chunk_size) {
   const formats::ArrayPaths paths{
       files.vectors.at(0), files.ids.at(0),
-      files.expire_times.empty() ? std::filesystem::path() : files.expire_times[0]};
+      files.expire_times.empty() ? std::filesystem::path() : files.expire_times[0],
+      files.labels.empty() ? std::filesystem::path() : files.labels[0]};
   return {.kind = kind,
           .name = paths.vectors,
           .is_array = true,
+          .has_labels = !files.labels.empty(),
           .has_exported_times = true,
           .open_reader = std::bind_front(formats::OpenArrayTable, paths, options, chunk_size)};
 }
@@ -156,6 +158,8 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
   };
   const PathList id_paths = pair_files(files.ids, fmt::format("--{}-ids", GetKindName(kind)));
   const PathList time_paths = pair_files(files.expire_times, "--expire-times");
+  const PathList label_paths =
+      pair_files(files.labels, kind == RowKind::kItem ? "--item-labels" : "--user-filters");
   if (paths.size() > 1 && files.ids.empty() && std::ranges::any_of(file_formats, is_array)) {
     throw Error(ErrorCode::kInvalid,
                 "--{0}s names {1} files without --{0}-ids, so their row indices would collide",
@@ -168,14 +172,16 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
     RowSource& source =
         sources.emplace_back(RowSource{.kind = kind, .name = paths[index], .is_array = is_array(format)});
     AddPartitions(paths[index], source);
+    source.has_labels = !files.labels.empty() || !files.label_column.empty();
     source.ignored_columns = files.ignored_columns;
     source.ignore_flag = options.flag_prefix + "ignore-column";
     if (source.is_array) {
       source.has_ids = !files.ids.empty();
       source.has_exported_times = IsExportedTimeFile(time_paths[index]);
       source.open_reader = std::bind_front(
-          formats::OpenArrayTable, formats::ArrayPaths{paths[index], id_paths[index], time_paths[index]},
-          options, chunk_size);
+          formats::OpenArrayTable,
+          formats::ArrayPaths{paths[index], id_paths[index], time_paths[index], label_paths[index]}, options,
+          chunk_size);
     } else if (format == FileFormat::kJsonLines) {
       source.open_reader = std::bind_front(formats::OpenJsonLines, paths[index], options, chunk_size);
     } else if (format == FileFormat::kCsv) {

@@ -26,11 +26,17 @@ enum class RowKind : uint8_t { kItem, kUser };
 
 constexpr std::string_view GetKindName(RowKind kind) { return kind == RowKind::kItem ? "item" : "user"; }
 
-// The files and directories of one kind of row. `ids` and `expire_times` apply only to array files.
+constexpr LabelKind GetLabelKind(RowKind kind) {
+  return kind == RowKind::kItem ? LabelKind::kLabels : LabelKind::kFilter;
+}
+
+// The files and directories of one kind of row. `ids`, `expire_times` and `labels` apply only to array files.
 struct InputFiles {
   PathList vectors;
   PathList ids;
   PathList expire_times;
+  PathList labels;           // The labels of items, or the filters of users.
+  std::string label_column;  // The same for tables.
   // These replace the columns of TableOptions for this kind of row.
   std::optional<std::string> id_column;
   std::optional<std::string> vector_column;
@@ -44,7 +50,8 @@ struct RowSource {
   RowKind kind = RowKind::kItem;
   std::string name;
   bool is_array = false;
-  bool has_ids = true;  // Otherwise the row indices are the IDs.
+  bool has_ids = true;      // Otherwise the row indices are the IDs.
+  bool has_labels = false;  // A flag has selected the labels of its items, or the filters of its users.
   // The expire times come unchanged from an export or a backup.
   bool has_exported_times = false;
   // Spark and Hive store these columns in directory names such as day=1, and not in the files.

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <queue>
 
+#include "protocol/labels.h"
 #include "tools/verify/reference_score.h"
 
 namespace snapknn::verify {
@@ -90,18 +91,21 @@ struct BruteForce::Panel {
 struct BruteForce::ItemBlock {
   std::span<const uint64_t> ids;
   std::span<const float> vectors;
+  std::vector<std::string_view> labels;
   std::vector<float> factors;  // It is padded to whole tiles, like `offsets`.
   std::vector<float> offsets;
 };
 
 BruteForce::BruteForce(Space space, uint32_t k, std::vector<float> user_vectors,
-                       std::vector<std::vector<uint64_t>> excluded_item_ids)
+                       std::vector<std::vector<uint64_t>> excluded_item_ids, std::vector<std::string> filters)
     : space_(space),
       k_(k),
       user_vectors_(std::move(user_vectors)),
       excluded_item_ids_(std::move(excluded_item_ids)),
+      filters_(std::move(filters)),
       panels_((user_vectors_.size() / space.dimension + kPanelUsers - 1) / kPanelUsers) {
   excluded_item_ids_.resize(user_vectors_.size() / space_.dimension);
+  filters_.resize(excluded_item_ids_.size());
   for (std::vector<uint64_t>& item_ids : excluded_item_ids_) std::ranges::sort(item_ids);
   for (Panel& panel : panels_) {
     panel.factors.resize(space_.dimension);
@@ -121,16 +125,19 @@ BruteForce::BruteForce(Space space, uint32_t k, std::vector<float> user_vectors,
 
 BruteForce::~BruteForce() = default;
 
-void BruteForce::AddItems(std::span<const uint64_t> item_ids, std::span<const float> item_vectors) {
+void BruteForce::AddItems(std::span<const uint64_t> item_ids, std::span<const float> item_vectors,
+                          LabelColumn labels, size_t first_label_row) {
   const size_t dimension = space_.dimension;
   ItemBlock block;
   for (size_t first = 0; first < item_ids.size(); first += kBlockItems) {
     const size_t item_count = std::min(kBlockItems, item_ids.size() - first);
     block.ids = item_ids.subspan(first, item_count);
     block.vectors = item_vectors.subspan(first * dimension, item_count * dimension);
+    block.labels.clear();
     block.factors.clear();
     block.offsets.clear();
     for (size_t item = 0; item < item_count; ++item) {
+      block.labels.push_back(labels.GetRow(first_label_row + first + item));
       const auto vector = block.vectors.subspan(item * dimension, dimension);
       block.offsets.push_back(static_cast<float>(AppendFactor(space_.metric, vector, false, block.factors)));
     }
@@ -157,6 +164,7 @@ void BruteForce::ScanBlock(size_t panel_index, const ItemBlock& block) {
       for (size_t lane = 0; lane < panel.user_count; ++lane) {
         if (bounds[item - first][lane] > limits[lane]) continue;
         const size_t user = panel_index * kPanelUsers + lane;
+        if (!PassesFilter(block.labels[item], filters_[user])) continue;
         if (std::ranges::binary_search(excluded_item_ids_[user], block.ids[item])) continue;
         const double score = ComputeReferenceScore(
             space_.metric, std::span(user_vectors_).subspan(user * dimension, dimension),

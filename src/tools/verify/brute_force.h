@@ -4,9 +4,11 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/space.h"
+#include "protocol/label_column.h"
 #include "tools/client/client.h"
 
 namespace snapknn::verify {
@@ -16,12 +18,16 @@ namespace snapknn::verify {
 class BruteForce {
  public:
   // `user_vectors` is row-major. `excluded_item_ids` is empty, or has one list per user, in any order.
+  // `filters` is empty, or has one encoded filter per user.
   BruteForce(Space space, uint32_t k, std::vector<float> user_vectors,
-             std::vector<std::vector<uint64_t>> excluded_item_ids = {});
+             std::vector<std::vector<uint64_t>> excluded_item_ids = {},
+             std::vector<std::string> filters = {});
   ~BruteForce();
 
-  // Thread-safe. Each item must be added once.
-  void AddItems(std::span<const uint64_t> item_ids, std::span<const float> item_vectors);
+  // Thread-safe. Each item must be added once. The labels of the first item are row `first_label_row` of
+  // `labels`.
+  void AddItems(std::span<const uint64_t> item_ids, std::span<const float> item_vectors,
+                LabelColumn labels = {}, size_t first_label_row = 0);
 
   // Returns the best of the items added so far.
   client::UserList GetList(size_t user_index) const;
@@ -36,6 +42,7 @@ class BruteForce {
   uint32_t k_;
   std::vector<float> user_vectors_;
   std::vector<std::vector<uint64_t>> excluded_item_ids_;  // Each list is sorted.
+  std::vector<std::string> filters_;
   std::vector<Panel> panels_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "tools/client/client.h"
@@ -15,6 +16,7 @@ struct ListSample {
   std::vector<float> user_vectors;
   std::vector<client::UserList> lists;
   std::vector<std::vector<uint64_t>> excluded_item_ids;
+  std::vector<std::string> filters;
 };
 
 // `expected` has the sample's users and the snapshot's items. Throws Error(kInvalid), describing the first

@@ -98,6 +98,7 @@ void SamplePage(const pb::ExportReply& page, size_t vector_bytes, size_t quota, 
     sample.lists.push_back({CopyArray<uint64_t>(get_list(page.neighbor_ids())),
                             CopyArray<double>(get_list(page.neighbor_scores()))});
     sample.excluded_item_ids.push_back(std::move(exclusions[sample.user_ids.back()]));
+    sample.filters.emplace_back(GetUserFilters(page).GetRow(row));
   }
 }
 
@@ -159,7 +160,7 @@ VerifyResult VerifyCluster(const client::ClientOptions& connection, const Verify
   const ListSample sample = SampleUsers(client, status, lease, options);
 
   BruteForce expected({status.dimension(), ParseMetric(status.metric())}, status.k(), sample.user_vectors,
-                      sample.excluded_item_ids);
+                      sample.excluded_item_ids, sample.filters);
   std::atomic<uint64_t> item_count = 0;
   const auto add_items = [&](const pb::ExportReply& page) {
     const std::vector<uint64_t> ids = CopyArray<uint64_t>(page.item_ids());
@@ -168,7 +169,8 @@ VerifyResult VerifyCluster(const client::ClientOptions& connection, const Verify
     runner.VisitRanges(ids.size(), kTaskItemCount, [&](size_t first, size_t end) {
       expected.AddItems(
           std::span(ids).subspan(first, end - first),
-          std::span(vectors).subspan(first * status.dimension(), (end - first) * status.dimension()));
+          std::span(vectors).subspan(first * status.dimension(), (end - first) * status.dimension()),
+          GetItemLabels(page), first);
     });
     item_count += ids.size();
   };

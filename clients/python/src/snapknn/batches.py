@@ -28,14 +28,14 @@ def send_batches(
     request, or 0 if it has no such limit.
     """
     row_count = len(section.ids)
-    max_batch_row_count = _MAX_BATCH_BYTES // section.get_row_bytes()
     unrefused_starts: set[int] = set()  # The first row of each batch that may be applied.
 
     def split_rows() -> Iterator[slice]:
         """Yields at least one range, so that an empty section is also a request with a position."""
         start = 0
         while start == 0 or start < row_count:
-            end = start + min(get_paced_row_count() or max_batch_row_count, max_batch_row_count)
+            end = section.find_batch_end(start, _MAX_BATCH_BYTES)
+            end = min(end, start + (get_paced_row_count() or end))
             yield slice(start, min(end, row_count))
             start = end
 

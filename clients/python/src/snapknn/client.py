@@ -20,6 +20,7 @@ from snapknn.connections import Argument, ConnectionPool, UnpublishedError, chec
 from snapknn.dispatcher import Dispatcher
 from snapknn.errors import InvalidError, UnavailableError, UnknownOutcomeError
 from snapknn.ids import Id, IdFormat
+from snapknn.labels import Filter, FilterRows, LabelRows, convert_filter
 from snapknn.results import Changes, NeighborBatch, Neighbors, SnapshotRecord, StoredItem
 from snapknn.routing import split_endpoint
 from snapknn.threads import STATE_LOCK, map_concurrently
@@ -34,7 +35,9 @@ _SNAPSHOT_POLL_INTERVAL = 0.1
 _PACED_ROW_COUNT_FIELDS = {
     "ITEMS": "paced_item_count",
     "UPDATEITEMS": "paced_item_count",
+    "RELABEL": "paced_item_count",
     "USERS": "paced_user_count",
+    "FILTERS": "paced_user_count",
 }
 _STATUS_LIFETIME = 0.5
 # A call with at most this many rows is one request, and needs no status.
@@ -158,6 +161,7 @@ class Client:
         item_vectors: Values,
         expire_times: times.TimeValues | None = None,
         *,
+        labels: LabelRows | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> int:
         """Inserts or replaces any number of items.
@@ -165,24 +169,53 @@ class Client:
         All rows are validated before the first is sent. They are sent in batches of up to 4 MiB, and a
         snapshot may contain only some of the batches. `on_progress` receives the row count of each durable
         batch. `expire_times` are Unix milliseconds, NEVER, aware datetimes or datetime64: one for each item,
-        or one for all.
+        or one for all. `labels` has a list of strings for each item. Without it, the items have none.
         """
         section = self._sections.create_upsert("ITEMS", item_ids, item_vectors, expire_times)
+        section = section.add_labels(labels, "labels")
         if section.expire_times is not None and len(section.ids) > _MAX_UNSPLIT_ROW_COUNT:
             times.check_unit(section.expire_times, "expire_times", self._is_on_unix_time)
         return self._send_batches(section, on_progress)
 
     def upsert_users(
-        self, user_ids: Values, user_vectors: Values, *, on_progress: ProgressCallback | None = None
+        self,
+        user_ids: Values,
+        user_vectors: Values,
+        *,
+        filters: FilterRows | None = None,
+        on_progress: ProgressCallback | None = None,
     ) -> int:
-        """Inserts or replaces any number of users, in batches like upsert_items."""
-        return self._send_batches(self._sections.create_upsert("USERS", user_ids, user_vectors), on_progress)
+        """Inserts or replaces any number of users, in batches like upsert_items.
+
+        `filters` are as for set_filters, and take effect together with their users. Without it, existing
+        users keep their filters.
+        """
+        section = self._sections.create_upsert("USERS", user_ids, user_vectors)
+        return self._send_batches(section.add_filters(filters, "filters"), on_progress)
 
     def update_items(
         self, item_ids: Values, item_vectors: Values, *, on_progress: ProgressCallback | None = None
     ) -> int:
-        """Gives live items new vectors and keeps their expire times. Ignores other IDs."""
+        """Gives live items new vectors and keeps their expire times and labels. Ignores other IDs."""
         section = self._sections.create_upsert("UPDATEITEMS", item_ids, item_vectors)
+        return self._send_batches(section, on_progress)
+
+    def relabel_items(
+        self, item_ids: Values, labels: LabelRows, *, on_progress: ProgressCallback | None = None
+    ) -> int:
+        """Replaces the labels of live items with one list of strings each. Ignores other IDs."""
+        section = self._sections.create_relabeling(item_ids, labels, ("item_ids", "labels"))
+        return self._send_batches(section, on_progress)
+
+    def set_filters(
+        self, user_ids: Values, filters: FilterRows, *, on_progress: ProgressCallback | None = None
+    ) -> int:
+        """Replaces the filters of existing users: one for each user, or one for all. Ignores other IDs.
+
+        With {"any_of": [["lang:de", "lang:en"]], "none_of": ["creator:7"]}, a list has only the items with a
+        label of every clause of any_of, and with none of none_of. {} passes every item.
+        """
+        section = self._sections.create_filtering(user_ids, filters, ("user_ids", "filters"))
         return self._send_batches(section, on_progress)
 
     def exclude_items(self, user_ids: Values, item_ids: Values) -> int:
@@ -211,6 +244,11 @@ class Client:
         updated_item_vectors: Values = (),
         excluded_user_ids: Values = (),
         excluded_item_ids: Values = (),
+        labels: LabelRows | None = None,
+        relabeled_item_ids: Values = (),
+        relabeled_labels: LabelRows = (),
+        filtered_user_ids: Values | None = None,
+        filters: FilterRows | None = None,
         source: tuple[str, int, int] | None = None,
         token: str | None = None,
     ) -> int:
@@ -218,15 +256,31 @@ class Client:
 
         Calls with the same `token` within 10 minutes are applied once, even from different processes.
         `source` is a Source. If its expected offset is not the stored one, the call raises ConflictError.
+        `labels` belong to `item_ids`, and `filters` to `filtered_user_ids`, or by default to `user_ids`.
         """
+        users = self._sections.create_upsert("USERS", user_ids, user_vectors)
+        if filtered_user_ids is None:
+            filtered_user_ids = () if filters is None else users.ids
         sections = [
-            self._sections.create_upsert("ITEMS", item_ids, item_vectors, expire_times),
+            self._sections.create_upsert("ITEMS", item_ids, item_vectors, expire_times).add_labels(
+                labels, "labels"
+            ),
             self._sections.create_removal("EXPIRE", expired_item_ids, "expired_item_ids"),
-            self._sections.create_upsert("USERS", user_ids, user_vectors),
+            users,
             self._sections.create_removal("DELUSERS", deleted_user_ids, "deleted_user_ids"),
             self._sections.create_upsert("UPDATEITEMS", updated_item_ids, updated_item_vectors),
             self._sections.create_exclusion(excluded_user_ids, excluded_item_ids),
         ]
+        label_sections = [
+            self._sections.create_relabeling(
+                relabeled_item_ids, relabeled_labels, ("relabeled_item_ids", "relabeled_labels")
+            ),
+            self._sections.create_filtering(
+                filtered_user_ids, () if filters is None else filters, ("filtered_user_ids", "filters")
+            ),
+        ]
+        # Without these clauses, a cluster before release 0.6.0 accepts the request too.
+        sections += [section for section in label_sections if len(section.ids) > 0]
         arguments = [argument for section in sections for argument in section.build_arguments()]
         byte_count = sum(len(argument) for argument in arguments if isinstance(argument, memoryview))
         if byte_count > _MAX_REQUEST_BYTES:
@@ -334,10 +388,12 @@ class Client:
         count: int | None = None,
         after: tuple[float, Id] | None = None,
         excluded_item_ids: Values = (),
+        filter: Filter | None = None,
     ) -> Neighbors:
         """Returns the best `count` items (default k, at most 1,000) of the newest snapshot, with scores.
 
-        The query is `vector`, or a user with its exclusions, or an item, which is left out of the result.
+        The query is `vector`, or a user with its filter and exclusions, or an item, which is left out of the
+        result. Every result also passes `filter`.
         For the next page, pass the last score and item ID of this one as `after`.
         """
         if sum(query is not None for query in (vector, user_id, item_id)) != 1:
@@ -356,6 +412,8 @@ class Client:
             ]
         if len(excluded_ids := self._id_format.convert_ids(excluded_item_ids, "excluded_item_ids")) > 0:
             command += ["EXCLUDE", arrays.view_bytes(excluded_ids)]
+        if filter is not None:
+            command += ["FILTER", memoryview(convert_filter(filter, "filter"))]
         if vector is not None:
             matrix = vectors.convert_matrix(vector, "vector", 1, self._sections.dimension)
             command += ["VECTOR", arrays.view_bytes(vectors.round_vectors(matrix))]
@@ -400,11 +458,20 @@ class Client:
         if record is None:
             return None
         time_ms = record["expire_time_ms"]
-        return StoredItem(np.frombuffer(record["vector"], "<f4"), None if time_ms is None else int(time_ms))
+        return StoredItem(
+            np.frombuffer(record["vector"], "<f4"),
+            None if time_ms is None else int(time_ms),
+            tuple(json.loads(record.get("labels", "[]"))),
+        )
 
     def get_user_vector(self, user_id: Id) -> vectors.Vectors | None:
         record = self._inspect_row("KNN.USER", self._id_format.convert_to_unsigned(user_id, "user_id"))
         return None if record is None else np.frombuffer(record["vector"], "<f4")
+
+    def get_user_filter(self, user_id: Id) -> dict[str, Any] | None:
+        """Returns the filter with its labels in sorted order, {} for a user without one, or None."""
+        record = self._inspect_row("KNN.USER", self._id_format.convert_to_unsigned(user_id, "user_id"))
+        return None if record is None else dict(json.loads(record.get("filter", "{}")))
 
     def get_status(self) -> dict[str, Any]:
         """Returns what `snapknn status --json` prints."""

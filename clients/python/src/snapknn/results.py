@@ -36,8 +36,8 @@ class NeighborBatch:
     user_ids: Ids
     """The users that are present, in the order of the request."""
     item_ids: Ids
-    """Row i is the list of user_ids[i], best first. If exclusions make the lists differ in length, this and
-    `scores` are masked arrays, in which the entries after the end of each list are masked."""
+    """Row i is the list of user_ids[i], best first. If filters or exclusions make the lists differ in length,
+    this and `scores` are masked arrays, in which the entries after the end of each list are masked."""
     scores: Scores | None
     """None without `with_scores`."""
     lengths: NDArray[np.uint32]
@@ -68,6 +68,8 @@ class StoredItem:
     vector: Vectors
     expire_time_ms: int | None
     """NEVER, a Unix time, or None until a snapshot starts the item's window."""
+    labels: tuple[str, ...] = ()
+    """Distinct, and in the order of their UTF-8 bytes."""
 
 
 def parse_record(reply: list[Any]) -> dict[str, Any]:

@@ -1,12 +1,12 @@
 """The validated sections of a KNN.WRITE request."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from snapknn import arrays, times, vectors
+from snapknn import arrays, labels, times, vectors
 from snapknn.connections import Argument
 from snapknn.errors import InvalidError
 from snapknn.ids import IdFormat, Ids, check_unique, remove_duplicates
@@ -39,10 +39,29 @@ class Section:
     """In the caller's dtype and layout. It is converted one batch at a time."""
     expire_times: times.Times | None = None
     excluded_item_ids: Ids | None = None
+    json_column: labels.JsonColumn | None = None
+    """The labels of ITEMS and RELABEL, or the filters of USERS and FILTERS."""
 
-    def get_row_bytes(self) -> int:
-        """Returns an upper bound of the bytes that one row adds to a request."""
-        return 16 + (0 if self.matrix is None else 4 * self.matrix.shape[1])
+    def add_labels(self, rows: labels.LabelRows | None, name: str) -> "Section":
+        """Returns a section of ITEMS with these labels."""
+        return (
+            self if rows is None else replace(self, json_column=labels.convert_labels(rows, self.ids, name))
+        )
+
+    def add_filters(self, rows: labels.FilterRows | None, name: str) -> "Section":
+        """Returns a section of USERS with these filters."""
+        return (
+            self if rows is None else replace(self, json_column=labels.convert_filters(rows, self.ids, name))
+        )
+
+    def find_batch_end(self, start: int, max_bytes: int) -> int:
+        """Returns the end of the rows from `start` on that fit `max_bytes`, which any one row does."""
+        row_bytes = 16 + (0 if self.matrix is None else 4 * self.matrix.shape[1])
+        if self.json_column is None:
+            return start + max_bytes // row_bytes
+        offsets = self.json_column.offsets[start : start + max_bytes // row_bytes + 1]
+        sizes = offsets - offsets[0] + row_bytes * np.arange(len(offsets))
+        return start + max(int(np.searchsorted(sizes, max_bytes, "right")) - 1, 1)
 
     def build_arguments(self, rows: slice = slice(None)) -> list[Argument]:
         arguments: list[Argument] = [self.keyword, arrays.view_bytes(self.ids[rows])]
@@ -52,6 +71,12 @@ class Section:
             arguments += ["EXPIREAT", arrays.view_bytes(self.expire_times[rows])]
         if self.excluded_item_ids is not None:
             arguments.append(arrays.view_bytes(self.excluded_item_ids[rows]))
+        if self.json_column is not None:
+            if self.keyword == "ITEMS":
+                arguments.append("LABELS")
+            elif self.keyword == "USERS":
+                arguments += ["FILTERS", arguments[1]]
+            arguments.append(self.json_column.build_array(rows))
         return arguments
 
 
@@ -75,9 +100,7 @@ class SectionFactory:
     ) -> Section:
         """`keyword` is ITEMS, USERS or UPDATEITEMS."""
         prefix = _PARAMETER_PREFIXES[keyword]
-        arrays.check_ordered(id_values, f"{prefix}_ids")
-        ids = self.id_format.convert_ids(id_values, f"{prefix}_ids")
-        check_unique(ids, f"{prefix}_ids")
+        ids = self._convert_row_ids(id_values, f"{prefix}_ids")
         matrix = vectors.convert_matrix(vector_values, f"{prefix}_vectors", len(ids), self.dimension)
         vectors.check_vectors(matrix, ids, f"{prefix}_vectors", self.metric)
         if expire_times is None:
@@ -85,6 +108,20 @@ class SectionFactory:
         return Section(
             keyword, ids, matrix, times.convert_expire_times(expire_times, "expire_times", len(ids))
         )
+
+    def create_relabeling(
+        self, id_values: arrays.Values, rows: labels.LabelRows, names: tuple[str, str]
+    ) -> Section:
+        """`names` are the caller's two parameters."""
+        ids = self._convert_row_ids(id_values, names[0])
+        return Section("RELABEL", ids, json_column=labels.convert_labels(rows, ids, names[1]))
+
+    def create_filtering(
+        self, id_values: arrays.Values, rows: labels.FilterRows, names: tuple[str, str]
+    ) -> Section:
+        """`names` are the caller's two parameters."""
+        ids = self._convert_row_ids(id_values, names[0])
+        return Section("FILTERS", ids, json_column=labels.convert_filters(rows, ids, names[1]))
 
     def create_exclusion(self, user_values: arrays.Values, item_values: arrays.Values) -> Section:
         """A scalar `user_values` is paired with every item."""
@@ -100,3 +137,9 @@ class SectionFactory:
                 f"excluded_user_ids has {len(user_ids)} rows, but excluded_item_ids has {len(item_ids)}"
             )
         return Section("EXCLUDE", user_ids, excluded_item_ids=item_ids)
+
+    def _convert_row_ids(self, values: arrays.Values, name: str) -> Ids:
+        arrays.check_ordered(values, name)
+        ids = self.id_format.convert_ids(values, name)
+        check_unique(ids, name)
+        return ids

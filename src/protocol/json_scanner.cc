@@ -1,15 +1,14 @@
-#include "server/http/json_scanner.h"
+#include "protocol/json_scanner.h"
 
-#include <absl/strings/ascii.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <boost/json/parse.hpp>
-#include <cmath>
 
+#include "base/error.h"
 #include "base/memory_pressure.h"
-#include "server/decimal_text.h"
 
-namespace snapknn::server {
+namespace snapknn {
 namespace {
 
 constexpr size_t kQuotedBytes = 24;
@@ -43,6 +42,27 @@ std::string_view JsonScanner::PeekToken() {
   return token_ = text_.substr(offset_, MeasureToken(text_.substr(offset_)));
 }
 
+std::string_view JsonScanner::PeekValueToken() {
+  const std::string_view token = PeekToken();
+  if (token.empty() || token[0] == ',' || token[0] == ':' || token[0] == ']' || token[0] == '}')
+    throw SyntaxError();
+  return token;
+}
+
+std::string_view JsonScanner::TakeValueText() {
+  PeekValueToken();
+  const size_t start = offset_;
+  size_t depth = 0;
+  do {
+    const std::string_view token = PeekToken();
+    if (token.empty()) throw SyntaxError();
+    if (token[0] == '[' || token[0] == '{') ++depth;
+    if (token[0] == ']' || token[0] == '}') --depth;
+    SkipToken();
+  } while (depth > 0);
+  return text_.substr(start, offset_ - start);
+}
+
 bool JsonScanner::AcceptToken(char punctuation) {
   if (!PeekToken().starts_with(punctuation)) return false;
   SkipToken();
@@ -54,7 +74,7 @@ void JsonScanner::RequireToken(char punctuation) {
 }
 
 void JsonScanner::ReleaseSkippedText() {
-  if (releaser_.ReleasePrefix(offset_ - std::min(offset_, kQuotedBytes)) && IsMemoryNearLimit())
+  if (releaser_ && releaser_->ReleasePrefix(offset_ - std::min(offset_, kQuotedBytes)) && IsMemoryNearLimit())
     throw CreateMemoryPressureError();
 }
 
@@ -63,31 +83,31 @@ std::string JsonScanner::DescribeLocation() const {
   return fmt::format("near byte {}, after '{}'", offset_, text_.substr(offset_ - quoted_size, quoted_size));
 }
 
-std::string DecodeJsonString(std::string_view token) {
+std::string_view DecodeJsonString(std::string_view token, std::string& buffer) {
   if (!token.starts_with('"')) throw JsonScanner::SyntaxError();
   const std::string_view text = token.substr(1, token.size() - 2);
   if (text.size() > kMaxStringBytes)
     throw Error(ErrorCode::kInvalid, "a string has {} bytes, which is more than any field takes",
                 text.size());
-  if (std::ranges::all_of(text, [](char byte) { return absl::ascii_isprint(byte) && byte != '\\'; }))
-    return std::string(text);
+  if (std::ranges::all_of(text, [](char byte) { return byte >= ' ' && byte <= '~' && byte != '\\'; }))
+    return text;
   boost::system::error_code error;
   const boost::json::value value = boost::json::parse(token, error);
   if (error) throw JsonScanner::SyntaxError();
-  return std::string(value.as_string());
+  return buffer = value.as_string();
 }
 
-// ConvertToDouble also accepts leading zeros, and a point without a digit on one side.
-double DecodeJsonNumber(std::string_view token) {
-  const auto has_digit = [&](size_t index) {
-    return index < token.size() && absl::ascii_isdigit(token[index]);
-  };
-  const size_t start = token.starts_with('-') ? 1 : 0;
-  size_t end = start;
-  while (has_digit(end)) ++end;
-  const bool is_valid = end > start && (token[start] != '0' || end == start + 1) &&
-                        (!token.substr(end).starts_with('.') || has_digit(end + 1));
-  return is_valid ? ConvertToDouble(token) : NAN;
+void AppendJsonString(std::string& json, std::string_view text) {
+  json += '"';
+  for (const char byte : text) {
+    if (static_cast<unsigned char>(byte) < ' ') {
+      json += fmt::format("\\u{:04x}", static_cast<int>(byte));
+      continue;
+    }
+    if (byte == '"' || byte == '\\') json += '\\';
+    json += byte;
+  }
+  json += '"';
 }
 
-}  // namespace snapknn::server
+}  // namespace snapknn
