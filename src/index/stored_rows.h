@@ -30,6 +30,10 @@ struct StoredRows {
     }
   }
 
+  Neighbor GetBound(Space space, size_t index) const {
+    return GetStoredBound(space, reinterpret_cast<const std::byte*>(vectors[index]));
+  }
+
   RowPoints MapRows(const CoordinateTransform& transform) const {
     RowPoints rows{std::vector<float>(vectors.size() * transform.GetPointWidth()),
                    std::vector<float>(vectors.size())};
