@@ -40,7 +40,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   const Command& command = commands.back();
   server::LookupFormat format;
   ParseArguments(command, [](server::Arguments arguments) {
-    ValidateWrite({2, Metric::kCosine}, server::ParseWrite(arguments));
+    pb::WriteRequest request = server::ParseWrite(arguments);
+    PrepareWrite({2, Metric::kCosine}, request);
   });
   ParseArguments(command, [&](server::Arguments arguments) { server::ParseLookup(arguments, 10, format); });
   ParseArguments(command, [&](server::Arguments arguments) { server::ParseSearch(arguments, format); });

@@ -703,3 +703,35 @@ def test_delayed_consumer_stores_no_erased_message(feed):
     create_writer(*arguments).extract_events(messages)
     create_writer(*arguments).extract_events(messages[:1])
     assert feed.read_invalid_messages() == []
+
+
+def test_labels_and_filters(feed):
+    def create_message(entity_type, entity_id, **fields):
+        key, value = create_upsert(entity_type, entity_id)
+        return key, value | fields
+
+    topic, german = Topic(), {"any_of": [["de"]]}
+    large_filter = {"none_of": sorted(str(index).ljust(128, "x") for index in range(1024))}
+    messages = [
+        create_message("item", 1, labels=["de"]),
+        create_message("item", 2, labels=["de"]),
+        create_message("item", 2),
+        create_message("item", 3, labels="de"),
+        *(create_message("user", user_id, filter=german) for user_id in (1, 2)),
+        create_message("user", 1),
+        ("user:2", None),
+        create_message("user", 2),
+        create_message("user", 3, filter={"all_of": []}),
+        *(create_message("user", user_id, filter=large_filter) for user_id in range(10, 30)),
+    ]
+    topic.produce_messages(messages)
+    feed.consume_until(topic, len(messages))
+    assert feed.list_items() == [1, 2]
+    assert [feed.client.get_item(item_id).labels for item_id in (1, 2)] == [("de",), ()]
+    assert [feed.client.get_user_filter(user_id) for user_id in (1, 2, 3)] == [german, {}, None]
+    assert all(feed.client.get_user_filter(user_id) == large_filter for user_id in range(10, 30))
+    assert [offset for offset, _, _ in feed.read_invalid_messages()] == [3, 9]
+
+    topic.produce_messages([create_message("item", 3, labels="de")])
+    feed.consume_until(topic, len(messages) + 1, "--ignore-field", "labels")
+    assert feed.list_items() == [1, 2, 3]

@@ -11,7 +11,7 @@ import snapknn
 from tests.support.cluster import BINARY, REPOSITORY_DIRECTORY
 
 
-def test_switch_keeps_exclusions_offsets_expire_times_and_takedowns(start_cluster, tmp_path):
+def test_switch_keeps_labels_filters_exclusions_offsets_expire_times_and_takedowns(start_cluster, tmp_path):
     old_cluster, new_cluster = (
         start_cluster(node_count=1, dimension=dimension, k=3, exclusion_limit=2) for dimension in (1, 2)
     )
@@ -30,7 +30,8 @@ def test_switch_keeps_exclusions_offsets_expire_times_and_takedowns(start_cluste
     source_name, expire_time_ms = 'views "é"\n\\/0', 4 * 10**12
     with snapknn.Client(old_cluster.endpoints) as client:
         client.upsert_items(range(1, 6), [[index] for index in range(1, 6)], expire_time_ms)
-        client.wait_until_visible(client.upsert_users([7], [[0]]))
+        client.upsert_items([6], [[0]], labels=[["blocked"]])
+        client.wait_until_visible(client.upsert_users([7], [[0]], filters=[{"none_of": ["blocked"]}]))
         client.write_atomically(
             excluded_user_ids=7, excluded_item_ids=[2, 1], expired_item_ids=[3], source=(source_name, 0, 500)
         )

@@ -4,7 +4,7 @@
 
 **Cause.** simdjson first indexes the whole body, with 4 bytes per number and per comma. The body stayed allocated beside its parsed form, which grew by doubling, and lists of IDs were stored before their length was checked. `FORMAT TEXT` shared the second fault.
 
-**Fix.** `server/http/json_scanner.h` splits the text on demand. No value is ever skipped, since unknown fields are errors, so the request's readers already check the grammar; Boost.JSON decodes escaped strings. Both text parsers release their input as they go,
+**Fix.** `protocol/json_scanner.h` splits the text on demand. No value is ever skipped, since unknown fields are errors, so the request's readers already check the grammar; Boost.JSON decodes escaped strings. Both text parsers release their input as they go,
 grow their output without a second copy, and get `BUSY` above 94% of the limit. Surplus IDs are only counted.
 
 | Rejected option | Why not |
