@@ -130,7 +130,7 @@ def test_a_request_may_have_every_clause_and_a_token_covers_its_labels(module_cl
 def test_inspection_and_exports_return_the_original_strings(start_cluster):
     client = start_cluster(node_count=1, dimension=1).connect()
     labels = ["\0", '"\\', "é", "e\u0301", "😀" * 32, *create_labels(251)]
-    clauses = [[label.ljust(128, str(index)) for label in create_labels(256)] for index in range(8)]
+    clauses = [[f"{label}:".ljust(128, str(index)) for label in create_labels(256)] for index in range(8)]
     user_filter = {"any_of": clauses, "none_of": [*labels, *(f"other:{index}" for index in range(768))]}
     client.send_write(
         Write(

@@ -108,7 +108,7 @@ def test_restore_refuses_bad_backups_and_settings(source, backup, start_cluster,
     assert "user_vectors.npy is damaged" in restore_copy("user_vectors.npy", lambda data: data[:-1] + b"\1")
     assert "item_ids.npy is damaged" in restore_copy("item_ids.npy", lambda data: data[:-8])
     assert "do not match the checksum" in restore_copy("manifest.json", set_field("cutoff_time_ms", 0))
-    assert "format_version is 4" in restore_copy("manifest.json", set_field("format_version", 4))
+    assert "format_version is 5" in restore_copy("manifest.json", set_field("format_version", 5))
     assert "offsets.txt is damaged" in restore_copy("offsets.txt", lambda data: b"1 a\n")
     assert "not a complete backup" in get_error_output(target, "restore", "--directory", tmp_path)
     run_command(target, "restore", "--directory", backup, "--allow-other-settings", "--dry-run")
@@ -204,9 +204,10 @@ def extract_stored_backup(format_version: int, directory: Path) -> None:
             (directory / member.name).write_bytes(archive.extractfile(member).read())
 
 
-def test_backup_of_version_2_is_restored(start_cluster, tmp_path):
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_backup_without_labels_is_restored(start_cluster, tmp_path, format_version):
     """The archive has the items 0 to 3, of which user 1 has excluded 0 and 2."""
-    extract_stored_backup(2, tmp_path)
+    extract_stored_backup(format_version, tmp_path)
     cluster = start_cluster(node_count=1)
     run_command(cluster, "restore", "--directory", tmp_path)
     assert run_command(cluster, "offset", "clips").stdout == "7\n"

@@ -120,7 +120,7 @@ def test_command_line(empty_cluster, client):
     output = run_command(
         empty_cluster, "search", "--user", 7, "--filter", '{"none_of": ["a,b"]}', "--json"
     ).stdout
-    assert json.loads(output)["list"]["items"] == ["3"]
+    assert json.loads(output)["item_ids"] == ["3"]
     assert "an empty clause" in get_error_output(empty_cluster, "set-filter", 7, '{"any_of": [[]]}')
 
 

@@ -20,7 +20,7 @@ CONVERSIONS = {
     "pandas_frame": lambda rows: pandas.DataFrame({"column": rows}),
     "pandas_from_parquet": lambda rows: pyarrow.array(rows).to_pandas(),
     "pandas_with_nan": lambda rows: pandas.Series(rows).dropna().reindex(range(3)),
-    "polars": polars.Series,
+    "polars": lambda rows: polars.from_arrow(pyarrow.array(rows)),
     "pyarrow": pyarrow.array,
     "pyarrow_table": lambda rows: pyarrow.table({"column": rows}),
     "pyarrow_scalars": lambda rows: list(pyarrow.array(rows)),

@@ -24,6 +24,7 @@ _MAX_CLAUSE_COUNT = 8
 _MAX_CLAUSE_LABEL_COUNT = 256
 _MAX_NONE_OF_LABEL_COUNT = 1024
 _MAX_CACHED_LABEL_COUNT = 1 << 16
+_STRING_ENCODER = json.JSONEncoder(ensure_ascii=False)
 
 
 @dataclass(frozen=True, eq=False)
@@ -161,7 +162,7 @@ class _Encoder:
             raise InvalidError(
                 f"{name} has the label {label!r:.60} of {byte_count} bytes; expected 1 to {_MAX_LABEL_BYTES}"
             )
-        text = json.encoder.encode_basestring(label).encode()
+        text = _STRING_ENCODER.encode(label).encode()
         if len(self._json_by_label) < _MAX_CACHED_LABEL_COUNT:
             self._json_by_label[label] = text
         return text
