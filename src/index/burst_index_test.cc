@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "testing/test_vectors.h"
+#include "testing/tile_model.h"
 
 namespace snapknn::index::burst_index_test {
 namespace {
@@ -30,7 +31,7 @@ void CheckSearch(Space space, const std::vector<float>& items, const std::vector
                   [&](const Neighbor& hit) { return hit > query.bound || query.ExcludesItem(hit.item_id); });
     hits.resize(std::min<size_t>(hits.size(), query.limit));
   }
-  for (const kernel::FilterKernel& kernel : kernel::ListFilterKernels()) {
+  for (const kernel::FilterKernel& kernel : kernel::ListTestedKernels()) {
     const SearchResult result = BurstIndex(space, {ids, items}, kernel).SearchItems(queries);
     for (size_t user = 0; user < user_count; ++user)
       ASSERT_TRUE(result.hits[user] == expected_hits[user]) << kernel.name << ", user " << user;

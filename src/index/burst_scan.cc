@@ -1,5 +1,7 @@
 #include "index/burst_scan.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <cmath>
 #include <numeric>
 
@@ -36,7 +38,7 @@ class TopicScan {
         fine_scale_(kernel::GetFineScale(topic.shape, search.kernel.query_limits)),
         word_count_(topic.shape.GetWordCount()),
         list_capacity_(batch.size() + kernel::kListPadding),
-        codes_by_query_((batch.size() + kernel::kListPadding) * word_count_, 0),
+        codes_by_query_((batch.size() + kernel::kListPadding) * word_count_ + kernel::kTileWordCount, 0),
         codes_by_word_(list_capacity_ * word_count_, 0),
         fine_codes_(codes_by_query_.size(), 0),
         offset_products_(2 * batch.size()),
@@ -200,6 +202,13 @@ class TopicScan {
                           .tolerance_factor = std::max(static_cast<float>(topic_.max_bias_magnitude / unit_),
                                                        kernel::kMinScale),
                           .product_scale = 1};
+    // A tile multiplies 16 queries at once.
+    constexpr size_t kMinTileQueryCount = 32;
+    const bool uses_tiles = kernel.filter_block_by_tiles != nullptr && batch_.size() >= kMinTileQueryCount &&
+                            2 * word_count_ >= kernel::kTileWordCount;
+    const absl::Cleanup release_tiles = [&] {
+      if (uses_tiles) kernel.release_tiles();
+    };
     for (size_t block = first_block; block < end_block; ++block) {
       if (block % 16 == 0) YieldIfDue();
       const size_t first_row = block * kernel::kBlockRowCount;
@@ -208,10 +217,14 @@ class TopicScan {
       if (block + 1 < end_block)
         PrefetchFloats(test.row_codes + kernel::kBlockRowCount * word_count_,
                        kernel::kBlockRowCount * word_count_);
-      kernel::CodeTest block_test = test;
-      block_test.query_codes = codes_by_word_.data();
-      block_test.query_stride = list_capacity_;
-      kernel.filter_block(block_test, {indices.data(), batch_.size()}, strip_lists.data());
+      if (uses_tiles) {
+        kernel.filter_block_by_tiles(test, {indices.data(), batch_.size()}, strip_lists.data());
+      } else {
+        kernel::CodeTest block_test = test;
+        block_test.query_codes = codes_by_word_.data();
+        block_test.query_stride = list_capacity_;
+        kernel.filter_block(block_test, {indices.data(), batch_.size()}, strip_lists.data());
+      }
       for (size_t strip = 0; strip < strip_lists.size(); ++strip) {
         if (strip_lists[strip].size == 0) continue;
         const size_t pair_count = kernel.estimate_pairs(test, fine_codes, strip, strip_lists[strip],
