@@ -1,4 +1,4 @@
-// The edits that a spilled list has received since its row was written.
+// The edits that a list has received since its row was written.
 #pragma once
 
 #include <vector>
@@ -11,7 +11,7 @@ namespace snapknn::engine {
 
 // A backup's lists are mostly on the disk. A patch absorbs about ten typical edits, so only every tenth edit
 // must read the list. It also holds the entries whose edits name their indices, in its *overlay*. Those can
-// leave the patch again, so neither a burst nor its takedown reads the list.
+// leave the patch again, so neither a burst nor its takedown reads or copies the list.
 //
 // The list is the result of the patch's log of edits on the list row, with the overlay inserted.
 class ListPatch {
@@ -50,6 +50,9 @@ class PatchStore {
  public:
   PatchStore(row_store::RowCache& cache, std::atomic<bool>* loss_flag);
 
+  // The patches of the smallest size class always have Priority::kHigh.
+  void SetLargeRowPriority(row_store::Priority priority) { large_rows_.SetPriority(priority); }
+
   // Pads `row` and adds it. Returns kNoRow if its size or the number of rows exceeds what an ID can express.
   row_store::RowId AddRow(std::string& row);
   void FreeRow(row_store::RowId id);
@@ -64,7 +67,6 @@ class PatchStore {
     return (row.size_class == 1 ? small_rows_ : large_rows_).GetStore(row);
   }
 
-  // Only the patches of the smallest size class take precedence in the cache.
   SizeClassStore small_rows_;
   SizeClassStore large_rows_;
 };

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/probe.h"
 
 namespace snapknn::engine {
@@ -20,7 +21,8 @@ constexpr uint8_t kHasHotBound = 16;
 constexpr uint8_t kIsPacked = 32;
 // A header with these flags starts an ID table, and has the number of IDs in place of a user's ID.
 constexpr uint8_t kIdTableFlags = 3;
-constexpr size_t kMaxIdTableSize = size_t{UINT16_MAX} + 1;
+constexpr size_t kMaxIdTableSize = UINT16_MAX;
+constexpr int kIdHashBits = 17;
 constexpr size_t kBoundsBytes = 2 * sizeof(Neighbor);
 
 struct [[gnu::packed]] EditHeader {
@@ -146,16 +148,33 @@ void UserDeltaWriter::AddEdit(const UserEdit& edit) {
   AppendDistances(edits_, edit.added_entries);
 }
 
+// A third of the IDs are new, at random, so the loop has no branch on that.
 void UserDeltaWriter::AppendItemIndices(std::string_view entries) {
   const size_t count = entries.size() / sizeof(Neighbor);
-  const size_t offset = edits_.size();
-  edits_.resize(offset + count * sizeof(uint16_t));
+  const auto get_id = [&](size_t rank) { return LoadValue<Neighbor>(entries, rank).item_id; };
+  const auto get_bucket = [](uint64_t id) { return MixBits(id) >> (64 - kIdHashBits); };
+  item_numbers_.resize(size_t{1} << kIdHashBits);
+  uint16_t* const numbers = item_numbers_.data();
+  for (size_t rank = 0; rank < count; ++rank) __builtin_prefetch(&numbers[get_bucket(get_id(rank))]);
+  size_t id_count = item_ids_.size();
+  item_ids_.resize(id_count + count);
+  uint64_t* const ids = item_ids_.data();
+  for (size_t rank = 0; rank < count; ++rank)
+    __builtin_prefetch(ids + std::max<size_t>(numbers[get_bucket(get_id(rank))], 1) - 1);
+  edits_.resize(edits_.size() + count * sizeof(uint16_t));
+  char* const output = edits_.data() + edits_.size() - count * sizeof(uint16_t);
   for (size_t rank = 0; rank < count; ++rank) {
-    const uint64_t id = LoadValue<Neighbor>(entries, rank).item_id;
-    const auto [element, is_new] = item_indices_.try_emplace(id, item_ids_.size());
-    if (is_new) item_ids_.push_back(id);
-    std::memcpy(&edits_[offset + rank * sizeof(uint16_t)], &element->second, sizeof(uint16_t));
+    const uint64_t id = ids[id_count] = get_id(rank);
+    size_t bucket = get_bucket(id);
+    // An empty bucket leads to the ID that was just appended.
+    const auto get_index = [&] { return std::min<size_t>(numbers[bucket] - size_t{1}, id_count); };
+    while (ids[get_index()] != id) bucket = (bucket + 1) % (size_t{1} << kIdHashBits);
+    const auto index = static_cast<uint16_t>(get_index());
+    numbers[bucket] = index + 1;
+    id_count += index == id_count ? 1 : 0;
+    std::memcpy(output + rank * sizeof(index), &index, sizeof(index));
   }
+  item_ids_.resize(id_count);
 }
 
 void UserDeltaWriter::CloseTable() {
@@ -166,7 +185,7 @@ void UserDeltaWriter::CloseTable() {
   table += ViewBytes(item_ids_);
   edits_.insert(table_offset_, table);
   item_ids_ = std::vector<uint64_t>();
-  item_indices_ = absl::flat_hash_map<uint64_t, uint16_t>();
+  item_numbers_ = std::vector<uint16_t>();
 }
 
 std::string UserDeltaWriter::TakeDelta() {

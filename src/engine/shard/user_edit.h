@@ -1,8 +1,6 @@
 // A change to one user. The same encoding serves replication, deltas and checkpoints.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <memory_resource>
 #include <string>
@@ -33,6 +31,10 @@ struct UserEdit {
   size_t GetRemovedCount() const { return removed_indices.size() / sizeof(uint16_t); }
   size_t GetAddedCount() const { return added_entries.size() / sizeof(Neighbor); }
 
+  // Returns whether the edit changes the hot bound and names the index of every entry that it changes. No
+  // such edit adds an entry that it removes.
+  bool IsHotEdit() const { return !hot_bound.empty() && added_indices.empty() == added_entries.empty(); }
+
   // Omits added_indices, so that the edit needs no ID table.
   void AppendTo(std::string& delta) const;
 };
@@ -54,7 +56,8 @@ class UserDeltaWriter {
   std::string edits_;
   size_t table_offset_ = 0;
   std::vector<uint64_t> item_ids_;
-  absl::flat_hash_map<uint64_t, uint16_t> item_indices_;
+  // A hash table with linear probing. An element is 1 plus an index into item_ids_, or 0 if it is empty.
+  std::vector<uint16_t> item_numbers_;
 };
 
 // Decodes the edits of an intact delta. A copy continues from the same edit.

@@ -72,7 +72,7 @@ TEST(UserDeltaTest, KeepsEveryBitOfDistancesOfAnySignAndRangeInConcatenatedDelta
   ExpectEdits(deltas + writer.TakeDelta(), edits);
 }
 
-TEST(UserDeltaTest, StartsAnotherTableBeyond65536Items) {
+TEST(UserDeltaTest, StartsAnotherTableBeyond65535Items) {
   std::mt19937_64 generator(2);
   std::vector<BurstEdit> edits;
   UserDeltaWriter writer;

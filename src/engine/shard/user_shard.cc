@@ -4,7 +4,6 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "base/probe.h"
 #include "engine/rows/vector_growth.h"
 
 namespace snapknn::engine {
@@ -45,8 +44,10 @@ void UserShard::MarkPublished() {
 }
 
 void UserShard::UpdateListPriority() {
-  lists_.SetPriority(is_primary_ && has_published_lists_ ? row_store::Priority::kHigh
-                                                         : row_store::Priority::kNormal);
+  const row_store::Priority priority =
+      is_primary_ && has_published_lists_ ? row_store::Priority::kHigh : row_store::Priority::kNormal;
+  lists_.SetPriority(priority);
+  patches_.SetLargeRowPriority(priority);
 }
 
 std::vector<Slot> UserShard::FindReadySlots() const {
@@ -181,8 +182,9 @@ bool UserShard::ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk, c
   const auto is_beyond_dense_rows = [&] {
     return row.id > lists_.GetStore(row).GetRowCount() * 17 / 16 + kMinHoleCount;
   };
-  // A large edit whose list may be read makes that list resident instead.
-  const bool may_patch = is_spilled && keeps_ball && (is_small || !may_read_disk);
+  // A hot edit never copies its list. Any other large edit whose list may be read makes that list resident
+  // instead.
+  const bool may_patch = keeps_ball && (edit.IsHotEdit() || (is_spilled && (is_small || !may_read_disk)));
   if (is_small && !is_spilled && fits_row && !user.HasPatch() && !is_beyond_dense_rows()) {
     EditInPlace(slot, edit);
   } else if (!(may_patch && TryEditPatch(slot, edit, list_size))) {
@@ -202,7 +204,14 @@ bool UserShard::TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size
   next.patch_row = patches_.AddRow(patch_buffer_);
   if (!next.HasPatch()) return false;
   next.list_size = list_size;
-  AddVersion(slot, next, LookupEffect::kUnknown);
+  const auto starts_in_lookup = [&](std::string_view indices) {
+    return !indices.empty() && LoadValue<uint16_t>(indices) < k_;
+  };
+  const LookupEffect hot_effect =
+      starts_in_lookup(edit.removed_indices) || starts_in_lookup(edit.added_indices)
+          ? LookupEffect::kChanged
+          : LookupEffect::kUnchanged;
+  AddVersion(slot, next, edit.IsHotEdit() ? hot_effect : LookupEffect::kUnknown);
   return true;
 }
 
@@ -382,7 +391,6 @@ void UserShard::ApplyDelta(std::string_view delta) {
   SlotSet postponed_set;
   std::vector<Slot> postponed_slots;
   std::vector<UserDeltaReader> postponed_inputs;
-  bool has_patched_burst = false;
   for (UserDeltaReader reader(delta, dimension_); reader.HasEdit(); edits.clear(), inputs.clear()) {
     std::pmr::monotonic_buffer_resource arena;
     while (edits.size() < kBatchSize && reader.HasEdit()) {
@@ -395,16 +403,13 @@ void UserShard::ApplyDelta(std::string_view delta) {
       PrefetchAhead({slots.data(), edits.size()}, index, UINT32_MAX);
       vectors_.GetCache().RequireCapacity();
       if (!reverse_table_.IsBuilt() && !postponed_set.ContainsSlot(slots[index]) &&
-          ApplyEdit(slots[index], edits[index], /*may_read_disk=*/false)) {
-        has_patched_burst |= !edits[index].added_indices.empty() && users_[slots[index]].HasPatch();
+          ApplyEdit(slots[index], edits[index], /*may_read_disk=*/false))
         continue;
-      }
       postponed_set.AddSlot(slots[index]);
       postponed_slots.push_back(slots[index]);
       postponed_inputs.push_back(inputs[index]);
     }
   }
-  if (has_patched_burst) CountProbe("burst_entries_patched");
   VisitSlots(postponed_slots, [&](size_t index) {
     vectors_.GetCache().RequireCapacity();
     std::pmr::monotonic_buffer_resource arena;

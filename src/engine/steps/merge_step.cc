@@ -165,7 +165,7 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
       std::span<const Posting> excluded_entries;
       if (page == 0) excluded_entries = input.changes.at(shard.index).excluded_entries;
       merger.ApplyRemovalsAndHits(page == 0 ? removed : no_items, excluded_entries,
-                                  std::move(hits[shard.index]));
+                                  std::move(hits[shard.index]), /*is_last_pass=*/page + 1 == page_count);
       merger.ApplyLimits(std::move(limits[shard.index]));
       if (page + 1 == page_count && merger.CountBurstUsers() == 0) merger.RepairLists();
     });

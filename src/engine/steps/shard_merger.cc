@@ -1,5 +1,7 @@
 #include "engine/steps/shard_merger.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/probe.h"
 #include "engine/rows/radix_sort.h"
 
@@ -39,7 +41,7 @@ void ShardMerger::SortHits(std::vector<UserHit>& hits) const {
 }
 
 void ShardMerger::ApplyRemovalsAndHits(const IdFilter& removed, std::span<const Posting> excluded_entries,
-                                       std::vector<UserHit> hits) {
+                                       std::vector<UserHit> hits, bool is_last_pass) {
   SortHits(hits);
   std::erase_if(hits, [&](const UserHit& hit) {
     if (hit.neighbor != index::kBurstMarker) return false;
@@ -68,8 +70,9 @@ void ShardMerger::ApplyRemovalsAndHits(const IdFilter& removed, std::span<const 
   users_.VisitSlots(slots, [&](size_t index) {
     const Slot slot = slots[index];
     EditList(slot, TakePrefix(next_postings, slot, &Posting::slot),
-             TakePrefix(next_hits, slot, &UserHit::user));
+             TakePrefix(next_hits, slot, &UserHit::user), is_last_pass);
   });
+  RepairQueuedLists();
 }
 
 void ShardMerger::FindRemovedIndices(const ListView& list, std::span<const Posting> postings) {
@@ -79,7 +82,15 @@ void ShardMerger::FindRemovedIndices(const ListView& list, std::span<const Posti
     if (const uint64_t number = FindIdNumber(list.GetIds().data(), list.GetSize(), posting.item_id))
       removed_indices_.push_back(number - 1);
   }
-  if (removed_indices_.size() > 1) SortAndDeduplicate(removed_indices_);
+  if (removed_indices_.size() <= 1) return;
+  // A bitmap sorts a takedown's indices several times faster than comparisons do.
+  absl::InlinedVector<uint64_t, 4> words(list.GetSize() / 64 + 1);
+  for (const uint16_t index : removed_indices_) words[index / 64] |= uint64_t{1} << index % 64;
+  removed_indices_.clear();
+  for (size_t word = 0; word < words.size(); ++word) {
+    for (uint64_t bits = words[word]; bits != 0; bits &= bits - 1)
+      removed_indices_.push_back(64 * word + std::countr_zero(bits));
+  }
 }
 
 void ShardMerger::FindAddedEntries(uint64_t user_id, const ListView& list, std::span<const UserHit> hits) {
@@ -110,7 +121,8 @@ bool ShardMerger::ResetIfBeyondQuota(Slot slot) {
   return true;
 }
 
-void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::span<const UserHit> hits) {
+void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::span<const UserHit> hits,
+                           bool is_last_pass) {
   const User& user = users_.GetUsers()[slot];
   // A user that this round has changed or deleted drops its hits.
   if (user.state != UserState::kReady) return;
@@ -122,21 +134,32 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
   const size_t size = list.GetSize() - removed_indices_.size() + added_entries_.size();
   shortened_list_count_ += !removed_indices_.empty();
   lost_entry_count_ += list.GetSize() - size;
-  if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
-  if (size <= context_.policy.GetMaxLength() || added_entries_.empty()) {
+  // The hits of a later pass would repeat the entries of a repair.
+  const bool may_repair = is_last_pass && list.GetHotBound() != kUnbounded &&
+                          removed_indices_.size() > context_.policy.GetMaxHotLength() - context_.policy.k;
+  if (!may_repair && (size <= context_.policy.GetMaxLength() || added_entries_.empty())) {
+    if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
     return users_.EditUser(slot,
                            {.user_id = user.id,
                             .removed_indices = ViewBytes(removed_indices_),
                             .added_entries = ViewBytes(added_entries_)},
                            &list);
   }
-  NeighborList long_list = list.CopyList();
-  std::vector<Neighbor>& entries = long_list.entries;
-  for (size_t rank = removed_indices_.size(); rank-- > 0;)
-    entries.erase(entries.begin() + removed_indices_[rank]);
+  NeighborList new_list{.ball = list.GetBall(), .hot_bound = list.GetHotBound()};
+  std::vector<Neighbor>& entries = new_list.entries;
+  entries.reserve(size);
+  for (size_t rank = 0, removed_count = 0; rank < list.GetSize(); ++rank) {
+    if (removed_count < removed_indices_.size() && removed_indices_[removed_count] == rank) {
+      ++removed_count;
+    } else {
+      entries.push_back(list.GetEntry(rank));
+    }
+  }
   const auto first_added = entries.insert(entries.end(), added_entries_.begin(), added_entries_.end());
   std::inplace_merge(entries.begin(), first_added, entries.end());
-  StoreList(slot, list, std::move(long_list));
+  if (may_repair && !context_.policy.IsProven(new_list)) return QueueRepair(slot, std::move(new_list));
+  if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
+  StoreList(slot, list, std::move(new_list));
 }
 
 void ShardMerger::ApplyLimits(std::vector<UserHit> limits) {
@@ -157,60 +180,84 @@ void ShardMerger::ApplyLimits(std::vector<UserHit> limits) {
   }
 }
 
-void ShardMerger::MatchBurst(HotSearch search_burst) {
-  CountProbe("hot_burst");
-  AddHotItems(search_burst, burst_slots_.ListSlots(), /*is_repair=*/false);
+size_t ShardMerger::GetHotBatchSize() const {
+  constexpr size_t kMinBatchSize = 48;
+  return std::max(kMinBatchSize,
+                  context_.GetTaskRowCount(context_.GetQueryBytes(context_.policy.GetMaxHotLength()), 4096));
 }
 
-void ShardMerger::AddHotItems(HotSearch search_items, std::span<const Slot> slots, bool is_repair) {
-  constexpr size_t kMinBatchSize = 48;
-  const size_t batch_size =
-      std::max(kMinBatchSize,
-               context_.GetTaskRowCount(context_.GetQueryBytes(context_.policy.GetMaxHotLength()), 4096));
-  while (!slots.empty() && !context_.stop.stop_requested()) {
-    const size_t count = shard_.CountSearchableSlots(slots, batch_size);
-    SearchHotItems(search_items, slots.first(count), is_repair);
+void ShardMerger::MatchBurst(HotSearch search_burst) {
+  CountProbe("hot_burst");
+  const std::vector<Slot> burst_slots = burst_slots_.ListSlots();
+  for (std::span slots(burst_slots); !slots.empty() && !context_.stop.stop_requested();) {
+    const size_t count = shard_.CountSearchableSlots(slots, GetHotBatchSize());
+    SearchHotItems(search_burst, slots.first(count), {});
     slots = slots.subspan(count);
   }
 }
 
-void ShardMerger::SearchHotItems(HotSearch search_items, std::span<const Slot> slots, bool is_repair) {
-  const std::vector<float> vectors = users_.ReadVectors(slots);
-  const uint32_t limit = context_.policy.GetMaxHotLength();
-  std::vector<std::vector<uint64_t>> excluded_ids(slots.size());
-  std::vector<index::ItemQuery> queries;
-  const auto add_query = [&](size_t index) {
-    const PinnedList list = users_.ReadList(slots[index]);
-    excluded_ids[index] = exclusions_.ReadSortedIds(users_.GetUsers()[slots[index]].id);
-    queries.push_back({.vector = &vectors[index * context_.space.dimension],
-                       .limit = limit,
-                       .bound = is_repair ? list.GetBall() : std::min(list.GetBall(), list.GetHotBound()),
-                       .excluded_ids = excluded_ids[index]});
+void ShardMerger::QueueRepair(Slot slot, NeighborList list) {
+  list.hot_bound = kUnbounded;
+  queued_slots_.push_back(slot);
+  queued_lists_.push_back(std::move(list));
+  queued_weight_ += shard_.GetSearchWeight(slot);
+  // The lists of a smaller batch stay in the CPU's cache.
+  constexpr size_t kMaxBatchSize = 512;
+  if (queued_weight_ >= std::min(GetHotBatchSize(), kMaxBatchSize)) RepairQueuedLists();
+}
+
+void ShardMerger::RepairQueuedLists() {
+  const auto search_items = [&](std::span<const index::ItemQuery> queries) {
+    return hot_items_.SearchCurrent(queries, context_.runner, context_.stop);
   };
-  users_.VisitSlots(slots, add_query, kListBoundsBytes);
-  const std::vector<std::vector<Neighbor>> hits = context_.CountPairs(search_items(queries)).hits;
+  if (!queued_slots_.empty() && !context_.stop.stop_requested())
+    SearchHotItems(search_items, queued_slots_, queued_lists_);
+  repair_count_ += queued_slots_.size();
+  queued_slots_.clear();
+  queued_lists_.clear();
+  queued_weight_ = 0;
+}
+
+void ShardMerger::SearchHotItems(HotSearch search_items, std::span<const Slot> slots,
+                                 std::span<NeighborList> repaired_lists) {
+  const bool is_repair = !repaired_lists.empty();
+  const uint32_t limit = context_.policy.GetMaxHotLength();
+  std::vector<std::vector<Neighbor>> hits(slots.size());
+  // The users' vectors are usually spilled, and no hot item may remain after a takedown.
+  if (hot_items_.GetSize() > 0) {
+    const std::vector<float> vectors = users_.ReadVectors(slots);
+    std::vector<std::vector<uint64_t>> excluded_ids(slots.size());
+    std::vector<index::ItemQuery> queries;
+    const auto add_query = [&](size_t index) {
+      const PinnedList list = users_.ReadList(slots[index]);
+      excluded_ids[index] = exclusions_.ReadSortedIds(users_.GetUsers()[slots[index]].id);
+      queries.push_back({.vector = &vectors[index * context_.space.dimension],
+                         .limit = limit,
+                         .bound = is_repair ? list.GetBall() : std::min(list.GetBall(), list.GetHotBound()),
+                         .excluded_ids = excluded_ids[index]});
+    };
+    users_.VisitSlots(slots, add_query, kListBoundsBytes);
+    hits = context_.CountPairs(search_items(queries)).hits;
+  }
   users_.VisitSlots(slots, [&](size_t index) {
     if ((!is_repair && hits[index].empty()) || ResetIfBeyondQuota(slots[index])) return;
     const PinnedList old_list = users_.ReadList(slots[index]);
-    NeighborList list = old_list.CopyList();
-    if (is_repair) list.hot_bound = kUnbounded;
+    NeighborList list = is_repair ? std::move(repaired_lists[index]) : old_list.CopyList();
     AddHotEntries(list, hits[index], limit);
-    StoreList(slots[index], old_list, std::move(list), hits[index]);
+    const bool is_proven = StoreList(slots[index], old_list, std::move(list), hits[index]);
+    if (is_repair && !is_proven) unverified_slots_.AddSlot(slots[index]);
   });
 }
 
 void ShardMerger::RepairLists() {
   const ListPolicy& policy = context_.policy;
   const std::vector<Slot> slots = unverified_slots_.ListSlots();
-  std::vector<Slot> repaired_slots;
-  for (const Slot slot : slots) {
-    const PinnedList list = users_.ReadList(slot);
-    if (!policy.IsProven(list) && list.GetHotBound() != kUnbounded) repaired_slots.push_back(slot);
-  }
-  const auto search_items = [&](std::span<const index::ItemQuery> queries) {
-    return hot_items_.SearchCurrent(queries, context_.runner, context_.stop);
-  };
-  AddHotItems(search_items, repaired_slots, /*is_repair=*/true);
+  users_.VisitSlots(slots, [&](size_t index) {
+    const PinnedList list = users_.ReadList(slots[index]);
+    if (!policy.IsProven(list) && list.GetHotBound() != kUnbounded)
+      QueueRepair(slots[index], list.CopyList());
+  });
+  RepairQueuedLists();
 
   uint64_t refill_count = 0;
   for (const Slot slot : slots) {
@@ -219,27 +266,32 @@ void ShardMerger::RepairLists() {
     ++refill_count;
   }
   pb::Counters counters;
-  counters.mutable_record()->set_repair_count(repaired_slots.size());
+  counters.mutable_record()->set_repair_count(repair_count_);
   counters.mutable_record()->set_refill_count(refill_count + quota_reset_count_);
   counters.set_quota_reset_count(quota_reset_count_);
   counters.mutable_record()->set_shortened_list_count(shortened_list_count_);
   counters.set_lost_entry_count(lost_entry_count_);
   context_.AddCounters(counters);
-  if (!repaired_slots.empty()) CountProbe("hot_repair");
+  if (repair_count_ > 0) CountProbe("hot_repair");
   if (refill_count > 0) CountProbe("refill");
   if (quota_reset_count_ > 0) CountProbe("delta_quota_reached");
 }
 
-void ShardMerger::StoreList(Slot slot, const ListView& old_list, NeighborList list,
+bool ShardMerger::StoreList(Slot slot, const ListView& old_list, NeighborList list,
                             std::span<const Neighbor> hot_entries) {
-  for (const uint64_t id : old_list.GetIds()) hot_items_.PrefetchItem(id);
+  const bool has_hot_items = hot_items_.GetSize() > 0;
+  if (has_hot_items) {
+    for (const uint64_t id : old_list.GetIds()) hot_items_.PrefetchItem(id);
+  }
   // TrimList tests the entries in ascending order.
   context_.policy.TrimList(list, [&](uint64_t id) {
-    if (hot_entries.empty() || hot_entries.front().item_id != id) return hot_items_.ContainsItem(id);
+    if (hot_entries.empty() || hot_entries.front().item_id != id)
+      return has_hot_items && hot_items_.ContainsItem(id);
     hot_entries = hot_entries.subspan(1);
     return true;
   });
   users_.SetList(slot, list, &old_list);
+  return context_.policy.IsProven(list);
 }
 
 }  // namespace snapknn::engine

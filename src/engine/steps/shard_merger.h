@@ -23,9 +23,10 @@ class ShardMerger {
         exclusions_(*shard.exclusions),
         hot_items_(hot_items) {}
 
-  // Makes one pass over the lists that have hits, or may hold a removed or newly excluded item.
+  // Makes one pass over the lists that have hits, or may hold a removed or newly excluded item. The last
+  // pass also repairs the lists that lose a burst, so that a takedown edits each of them once.
   void ApplyRemovalsAndHits(const IdFilter& removed, std::span<const Posting> excluded_entries,
-                            std::vector<UserHit> hits);
+                            std::vector<UserHit> hits, bool is_last_pass);
   // Lowers each ball to its limit, because a member that omitted hits has shown nothing beyond it.
   void ApplyLimits(std::vector<UserHit> limits);
   // Returns how many ready users got index::kBurstMarker instead of their hits among the new hot items.
@@ -37,17 +38,25 @@ class ShardMerger {
 
  private:
   void SortHits(std::vector<UserHit>& hits) const;
-  void EditList(Slot slot, std::span<const Posting> postings, std::span<const UserHit> hits);
+  void EditList(Slot slot, std::span<const Posting> postings, std::span<const UserHit> hits,
+                bool is_last_pass);
   // Makes the user pending in place of an edit if the round has used up the delta quota.
   bool ResetIfBeyondQuota(Slot slot);
   void ResetUser(Slot slot);
   void FindRemovedIndices(const ListView& list, std::span<const Posting> postings);
   void FindAddedEntries(uint64_t user_id, const ListView& list, std::span<const UserHit> hits);
-  // With `is_repair`, the search covers each whole ball and replaces the hot bound.
-  void AddHotItems(HotSearch search_items, std::span<const Slot> slots, bool is_repair);
-  void SearchHotItems(HotSearch search_items, std::span<const Slot> slots, bool is_repair);
-  // Replaces `old_list` with the trimmed `list`. The ascending `hot_entries` are known to be hot.
-  void StoreList(Slot slot, const ListView& old_list, NeighborList list,
+  size_t GetHotBatchSize() const;
+  // Adds the hits of `search_items` to the stored lists of `slots`, or else to `repaired_lists`, which then
+  // replace them. A repair searches each whole ball.
+  void SearchHotItems(HotSearch search_items, std::span<const Slot> slots,
+                      std::span<NeighborList> repaired_lists);
+  // `list` will replace the user's list, after a search of the hot items. The user must not be edited until
+  // then.
+  void QueueRepair(Slot slot, NeighborList list);
+  void RepairQueuedLists();
+  // Replaces `old_list` with the trimmed `list`. The ascending `hot_entries` are known to be hot. Returns
+  // whether the result is proven.
+  bool StoreList(Slot slot, const ListView& old_list, NeighborList list,
                  std::span<const Neighbor> hot_entries = {});
 
   StepContext& context_;
@@ -60,6 +69,11 @@ class ShardMerger {
   const IdFilter* scanned_removals_ = nullptr;
   SlotSet burst_slots_;
   SlotSet unverified_slots_;  // These lists may be unproven.
+  // The repair of these edited lists will store them.
+  std::vector<Slot> queued_slots_;
+  std::vector<NeighborList> queued_lists_;
+  size_t queued_weight_ = 0;
+  uint64_t repair_count_ = 0;
   uint64_t shortened_list_count_ = 0;
   uint64_t lost_entry_count_ = 0;
   uint64_t quota_reset_count_ = 0;
