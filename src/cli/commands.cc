@@ -3,6 +3,7 @@
 #include "cli/bench_command.h"
 #include "cli/cluster_commands.h"
 #include "cli/decimal_flags.h"
+#include "cli/history_command.h"
 #include "cli/metadata_command.h"
 #include "cli/node_command.h"
 #include "cli/operator_commands.h"
@@ -21,6 +22,7 @@ void AddCommands(CLI::App& app) {
   AddMetadataCommand(app);
   AddTransferCommands(app);
   AddOperatorCommands(app);
+  AddHistoryCommand(app);
   AddBenchCommand(app);
   RequireDecimalNumbers(app);
 }

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "coordinator/log/snapshot_history.h"
 #include "coordinator/placement/placement.h"
 #include "coordinator/state/change_log.h"
 #include "coordinator/status.h"
@@ -31,6 +32,10 @@ Coordinator::Coordinator(const CoordinatorDependencies& dependencies, std::strin
       term_(dependencies.runtime, dependencies.config, dependencies.tuning, session_),
       membership_(term_, state_, phases_, previous) {
   ParseMessage(head, state_.head);
+  if (const std::string& name = previous.last_head.coordinator_name(); !name.empty()) {
+    phases_.SetElectionCause(
+        fmt::format(", after {} had {}", name, previous.last_head.has_resigned() ? "resigned" : "failed"));
+  }
 }
 
 void Coordinator::SpawnWork(std::function<Task<>()> work) {
@@ -371,6 +376,11 @@ Task<pb::SnapshotRecord> Coordinator::GetRecord(pb::RecordRequest request) {
                 status_.DescribeWait());
   }
   co_return std::move(record.GetValue());
+}
+
+Task<pb::SnapshotHistory> Coordinator::GetHistory(pb::HistoryRequest request) {
+  RequireAuthority();
+  co_return ListSnapshots(state_, request);
 }
 
 Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {

@@ -51,6 +51,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   Task<pb::RecoveryManifest> GetManifest(pb::ManifestRequest request);
   Task<pb::SnapshotRecord> TakeCutoff(pb::SnapshotRequest request);
   Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request);
+  Task<pb::SnapshotHistory> GetHistory(pb::HistoryRequest request);
   Task<pb::ClusterStatus> GetStatus(pb::Empty request);
   Task<pb::Empty> RunAdminAction(pb::AdminRequest request);
 
@@ -83,7 +84,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   UpgradeGate upgrade_gate_{term_};
   PhaseTracker phases_{term_.GetRuntime()};
   Membership membership_;
-  StepCaller steps_{term_, state_, rpc_};
+  StepCaller steps_{term_, state_, phases_, rpc_};
   Capacity capacity_{term_.GetConfig(), state_,
                      [this] { capacity_.RecordUsage(term_.GetTime(), membership_.ListLiveUsage()); }};
   SnapshotSchedule schedule_{term_, state_, membership_};

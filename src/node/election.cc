@@ -39,6 +39,7 @@ Election::Election(coordinator::CoordinatorDependencies dependencies, Coordinato
   ServeMethod(rpc::Method::kGetManifest, &coordinator::Coordinator::GetManifest);
   ServeMethod(rpc::Method::kTakeSnapshot, &coordinator::Coordinator::TakeCutoff);
   ServeMethod(rpc::Method::kGetRecord, &coordinator::Coordinator::GetRecord);
+  ServeMethod(rpc::Method::kGetHistory, &coordinator::Coordinator::GetHistory);
   ServeMethod(rpc::Method::kGetStatus, &coordinator::Coordinator::GetStatus);
   ServeMethod(rpc::Method::kAdminister, &coordinator::Coordinator::RunAdminAction);
 }

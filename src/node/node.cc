@@ -149,6 +149,13 @@ class ClusterNode : public Node {
     co_return co_await TranslateErrors(FetchRecord(request, failure_timeout_));
   }
 
+  Task<pb::SnapshotHistory> GetHistory(pb::HistoryRequest request) override {
+    auto history = co_await CallCoordinator<pb::SnapshotHistory>(rpc::Method::kGetHistory, request);
+    if (!history.snapshots().empty())
+      co_await ObserveSnapshot(history.snapshots().rbegin()->record().snapshot());
+    co_return history;
+  }
+
   Task<pb::ClusterStatus> GetCoordinatorStatus() override {
     co_return co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
   }

@@ -134,6 +134,7 @@ class Service {
   virtual Task<pb::SnapshotRecord> TakeSnapshot(pb::SnapshotRequest request, std::stop_token stop,
                                                 RequestOrigin origin = {}) = 0;
   virtual Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request, std::stop_token stop) = 0;
+  virtual Task<pb::SnapshotHistory> GetHistory(pb::HistoryRequest request) = 0;
   virtual Task<pb::ClusterStatus> GetStatus() = 0;
   // Returns the status without the metadata members, whose probes load etcd and may take a second.
   virtual Task<pb::ClusterStatus> GetCoordinatorStatus() = 0;

@@ -18,6 +18,7 @@ enum class Method : uint8_t {
   kGetOffsets = 9,      // OffsetsRequest -> Offsets
   kLocateChanges = 10,  // ChangesRequest -> SegmentLocation
   kPinSnapshot = 14,    // PinRequest -> Empty
+  kGetHistory = 66,     // HistoryRequest -> SnapshotHistory
   // Served by every node.
   kRunStep = 16,                 // StepRequest -> StepReply
   kDeliverRows = 17,             // A message of engine/rows/exchange.h -> nothing

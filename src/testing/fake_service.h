@@ -37,6 +37,7 @@ class FakeService : public node::Service {
   Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest, std::stop_token) override {
     co_return pb::SnapshotRecord();
   }
+  Task<pb::SnapshotHistory> GetHistory(pb::HistoryRequest) override { co_return pb::SnapshotHistory(); }
   Task<pb::ClusterStatus> GetStatus() override {
     pb::ClusterStatus status;
     status.mutable_snapshot()->set_snapshot(7);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "coordinator/log/snapshot_history.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -196,18 +197,21 @@ pb::SnapshotRecord SnapshotSchedule::AddCutoff(Transaction& transaction, const C
   return record;
 }
 
-void SnapshotSchedule::PublishSnapshot(Transaction& transaction) {
+void SnapshotSchedule::PublishSnapshot(Transaction& transaction, PhaseTracker& phases) {
   pb::StoredSnapshot stored = *state_.FindPendingSnapshot();
   pb::SnapshotRecord& record = *stored.mutable_record();
   const pb::SnapshotRecord totals = std::exchange(*transaction.head.mutable_totals(), {});
   AddRecord(record, totals);
   CopyGauges(*transaction.head.mutable_totals(), totals);
   record.set_lag_ms(std::max<int64_t>(0, membership_.GetClusterTimeMs() - stored.due_time_ms()));
+  RecordTiming(phases, stored);
+  const Duration due_time = term_.GetTime() - std::chrono::milliseconds(record.lag_ms());
   *stored.mutable_round() = transaction.head.round();
   transaction.head.set_published_snapshot(record.snapshot());
   transaction.PutRow(state_.snapshots, transaction.head.published_snapshot(), std::move(stored));
   DeleteOldRecords(state_, transaction);
-  transaction.RunAfterCommit([this, served_lists = state_.ServesLists()] {
+  transaction.RunAfterCommit([this, &phases, due_time, served_lists = state_.ServesLists()] {
+    phases.RecordPublication(due_time);
     // The initial join may take hours, which are no part of the next snapshot's lag.
     if (!served_lists && state_.ServesLists() && GetInterval() > 0s)
       next_due_time_ = std::clamp<Duration>(next_due_time_, term_.GetTime(), term_.GetTime() + GetInterval());

@@ -35,7 +35,7 @@ class SnapshotSchedule {
   Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request);
 
   // Adds the publication of the pending snapshot, whose counts are transaction.head.totals().
-  void PublishSnapshot(Transaction& transaction);
+  void PublishSnapshot(Transaction& transaction, PhaseTracker& phases);
   void NotifyWaiters() { schedule_changed_.NotifyAll(); }
 
  private:

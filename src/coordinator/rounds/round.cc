@@ -33,7 +33,7 @@ double CountLostReserves(const pb::Counters& counters, const ClusterConfig& conf
 
 Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase, pb::StepRequest request,
                                       std::optional<std::vector<rpc::NodeId>> nodes) {
-  phases_.SetPhase(phase, "the step to finish");
+  phases_.SetPhase(phase, std::string(kStepWait));
   StepResult result = co_await steps_.RunStep(std::move(request),
                                               nodes ? *std::move(nodes) : state_.topology->GetLiveNodes());
   AddCounters(round.counters, result.counters);
@@ -42,7 +42,7 @@ Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase, pb::StepRequest
 
 Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase,
                                       std::map<rpc::NodeId, pb::StepRequest> requests) {
-  phases_.SetPhase(phase, "the step to finish");
+  phases_.SetPhase(phase, std::string(kStepWait));
   StepResult result = co_await steps_.RunStep(std::move(requests));
   AddCounters(round.counters, result.counters);
   co_return result;
@@ -321,7 +321,7 @@ Task<> RoundRunner::CommitRound(Round& round) {
     if (round.publishes) {
       ChangeLog(state_).AddSnapshot(transaction, state_.FindPendingSnapshot()->record().snapshot(),
                                     AdoptSegments(transaction, round.changed_users), round.id_table_use);
-      schedule_.PublishSnapshot(transaction);
+      schedule_.PublishSnapshot(transaction, phases_);
     }
     transaction.RunAfterCommit([&] {
       for (const pb::LogEntry& entry : round.log.finished_entries) sequencer_.RemoveFromBacklog(entry);

@@ -107,10 +107,13 @@ Task<StepResult> StepCaller::CallNodes(std::vector<Batch> batches) {
   batches = SplitBatches(batches);
   busy_nodes_.clear();
   for (const Batch& batch : batches) busy_nodes_.insert(batch.nodes.begin(), batch.nodes.end());
+  size_t busy_batch_count = batches.size();
   co_await RunConcurrently(term_.GetRuntime(), batches.size(), [&](size_t batch_index) -> Task<> {
     const std::vector<rpc::NodeId>& nodes = batches[batch_index].nodes;
     Result<std::vector<std::string>> replies = co_await CatchError(CallBatch(batches[batch_index]));
     for (const rpc::NodeId node : nodes) busy_nodes_.erase(node);
+    if (--busy_batch_count <= 1)
+      phases_.SetLastNodes(state_.topology->FormatNames({busy_nodes_.begin(), busy_nodes_.end()}));
     for (size_t index = 0; index < nodes.size(); ++index) {
       pb::StepReply reply = ParseReply(nodes[index], replies.GetValue().at(index));
       AddCounters(result.counters, reply.counters());

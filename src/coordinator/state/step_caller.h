@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/state/failure_scores.h"
+#include "coordinator/state/phase.h"
 #include "coordinator/state/term.h"
 #include "rpc/rpc.h"
 
@@ -23,7 +24,8 @@ struct FailedCalls {
 
 class StepCaller {
  public:
-  StepCaller(Term& term, const ClusterState& state, rpc::Rpc& rpc) : term_(term), state_(state), rpc_(rpc) {}
+  StepCaller(Term& term, const ClusterState& state, PhaseTracker& phases, rpc::Rpc& rpc)
+      : term_(term), state_(state), phases_(phases), rpc_(rpc) {}
 
   void BeginEpoch() { epoch_stop_ = {}; }
   void EndEpoch();
@@ -68,6 +70,7 @@ class StepCaller {
 
   Term& term_;
   const ClusterState& state_;
+  PhaseTracker& phases_;
   rpc::Rpc& rpc_;
   std::stop_source epoch_stop_;
   std::set<rpc::NodeId> busy_nodes_;

@@ -24,7 +24,7 @@ std::optional<HttpReply> CheckTarget(const Header& header, const HttpRoute* rout
         404, "INVALID",
         fmt::format("the method is {}, but {} takes {}", TruncateText(method), route->path, route->method));
   }
-  if (target.starts_with("/v1/") && target.find('?') != std::string_view::npos)
+  if (target.starts_with("/v1/") && !route->takes_query && target.find('?') != std::string_view::npos)
     return CreateErrorReply(400, "INVALID", "this path takes no query parameters");
   return std::nullopt;
 }

@@ -4,8 +4,10 @@
 
 #include <boost/json/serialize.hpp>
 #include <charconv>
+#include <set>
 
 #include "base/bytes.h"
+#include "protocol/history_limits.h"
 #include "protocol/write_request.h"
 #include "server/http/json.h"
 #include "server/http/json_replies.h"
@@ -26,6 +28,19 @@ constexpr std::string_view kOpenApi =
     ;
 
 HttpReply CreateJsonReply(const json::object& body) { return {.body = json::serialize(body)}; }
+
+// Returns the names and the values.
+std::vector<std::pair<std::string, std::string>> SplitQuery(const std::string& query) {
+  std::vector<std::pair<std::string, std::string>> parameters;
+  for (const auto& parameter : absl::StrSplit(query, '&', absl::SkipEmpty()))
+    parameters.push_back(absl::StrSplit(parameter, absl::MaxSplits('=', 1)));
+  return parameters;
+}
+
+bool ParseSwitch(std::string_view name, std::string_view value) {
+  if (value == "0" || value == "1") return value == "1";
+  throw Error(ErrorCode::kInvalid, "{} is '{}', but must be 0 or 1", name, TruncateText(value));
+}
 
 json::object DescribeError(std::string_view code, std::string_view message) {
   // The message may quote a client's bytes, which need not be UTF-8.
@@ -232,6 +247,25 @@ Task<HttpReply> InspectId(HttpCall call) {
   co_return CreateJsonReply(body);
 }
 
+Task<HttpReply> GetHistory(HttpCall call) {
+  pb::HistoryRequest request;
+  request.set_count(kDefaultHistoryCount);
+  for (std::set<std::string> names; const auto& [name, value] : SplitQuery(call.query)) {
+    if (!names.insert(name).second) throw Error(ErrorCode::kInvalid, "{} is given twice", name);
+    if (name == "count") {
+      request.set_count(ParseNumber(name, value, 1, kMaxHistoryCount));
+    } else if (name == "before") {
+      request.set_before_snapshot(ParseNumber(name, value));
+    } else if (name == "late") {
+      request.set_lists_only_late(ParseSwitch(name, value));
+    } else {
+      throw Error(ErrorCode::kInvalid, "the query parameter is '{}', but must be count, before or late",
+                  TruncateText(name));
+    }
+  }
+  co_return CreateJsonReply(ConvertToJson(co_await call.front_end.service.GetHistory(request)));
+}
+
 Task<HttpReply> GetStatus(HttpCall call) {
   const pb::ClusterStatus status = co_await call.front_end.service.GetStatus();
   call.status_snapshot = std::max(call.status_snapshot, status.snapshot().snapshot());
@@ -247,15 +281,10 @@ Task<HttpReply> GetMetrics(HttpCall call) {
 
 Task<HttpReply> GetLiveness(HttpCall) { co_return HttpReply{200, "text/plain", "ok\n"}; }
 
-// Other parameters are ignored, as on every path.
+// Other parameters are ignored.
 bool RequiresDefaultLookups(const std::string& query) {
-  for (const auto& parameter : absl::StrSplit(query, '&')) {
-    const std::pair<std::string, std::string> name_and_value =
-        absl::StrSplit(parameter, absl::MaxSplits('=', 1));
-    const auto& [name, value] = name_and_value;
-    if (name != "default_lookups") continue;
-    if (value == "0" || value == "1") return value == "1";
-    throw Error(ErrorCode::kInvalid, "default_lookups is '{}', but must be 0 or 1", value);
+  for (const auto& [name, value] : SplitQuery(query)) {
+    if (name == "default_lookups") return ParseSwitch(name, value);
   }
   return false;
 }
@@ -286,6 +315,7 @@ constexpr auto kRoutes = std::to_array<HttpRoute>({
     {"GET", "/v1/offsets/", Role::kRead, GetOffset},
     {"GET", "/v1/items/", Role::kRead, InspectId<true>},
     {"GET", "/v1/users/", Role::kRead, InspectId<false>},
+    {"GET", "/v1/history", Role::kRead, GetHistory, HttpRoute::kService, /*takes_query=*/true},
     {"GET", "/v1/status", Role::kRead, GetStatus},
     {"GET", "/dashboard", Role::kRead, GetDashboard},
     {"GET", "/openapi.json", Role::kRead, GetOpenApi},

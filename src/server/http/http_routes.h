@@ -43,6 +43,7 @@ struct HttpRoute {
   Role role;
   Task<HttpReply> (*run)(HttpCall call);
   Purpose purpose = kService;
+  bool takes_query = false;  // Without it, a path under /v1/ refuses query parameters.
 };
 
 // `code` must be a string literal.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/history_limits.h"
 #include "protocol/write_request.h"
 
 namespace snapknn::server {
@@ -269,6 +270,23 @@ pb::RecordRequest ParseInfo(Arguments arguments) {
     request.set_timeout_ms(reader.Accept("TIMEOUT") ? reader.TakeNumber() : kDefaultTimeoutMs);
   }
   if (reader.HasMore()) reader.RejectNext("either SNAPSHOT n or POSITION p [TIMEOUT ms]");
+  return request;
+}
+
+pb::HistoryRequest ParseHistory(Arguments arguments) {
+  pb::HistoryRequest request;
+  request.set_count(kDefaultHistoryCount);
+  for (OptionReader reader(arguments); reader.HasMore();) {
+    if (reader.Accept("COUNT")) {
+      request.set_count(reader.TakeNumber(1, kMaxHistoryCount));
+    } else if (reader.Accept("BEFORE")) {
+      request.set_before_snapshot(reader.TakeNumber());
+    } else if (reader.Accept("LATE")) {
+      request.set_lists_only_late(true);
+    } else {
+      reader.RejectNext("COUNT, BEFORE or LATE");
+    }
+  }
   return request;
 }
 

@@ -33,6 +33,7 @@ node::SearchRequest ParseSearch(Arguments arguments, LookupFormat& format);
 ChangesArguments ParseChanges(Arguments arguments);
 pb::SnapshotRequest ParseSnapshot(Arguments arguments);
 pb::RecordRequest ParseInfo(Arguments arguments);
+pb::HistoryRequest ParseHistory(Arguments arguments);
 ExportArguments ParseExport(Arguments arguments);
 pb::AdminRequest ParseAdmin(Arguments arguments);
 

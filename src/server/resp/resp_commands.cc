@@ -218,6 +218,14 @@ void RespConnection::ExportOffsets(const pb::PinRequest& pin, uint64_t number) {
   });
 }
 
+void RespConnection::RunHistory(Arguments arguments) {
+  RunExclusively(
+      [request = ParseHistory(arguments)](node::Service& service) { return service.GetHistory(request); },
+      [](RespWriter& writer, const pb::SnapshotHistory& history) {
+        writer.WriteBulk(boost::json::serialize(ConvertToJson(history)));
+      });
+}
+
 void RespConnection::RunStatus(Arguments arguments) {
   const bool skips_probes = !arguments.empty() && IsKeyword(arguments[0], "NOPROBE");
   RunExclusively(

@@ -343,17 +343,18 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
   using Self = RespConnection;
   static constexpr auto kCommands = std::to_array<Command>({
       // The search is linear, so the most frequent commands come first.
-      {"KNN.GET", Role::kRead, &Self::RunGet},       {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
-      {"KNN.SEARCH", Role::kRead, &Self::RunSearch}, {"KNN.CHANGES", Role::kRead, &Self::RunChanges},
-      {"KNN.OFFSET", Role::kRead, &Self::RunOffset}, {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},
-      {"KNN.INFO", Role::kRead, &Self::RunRecord},   {"KNN.STATUS", Role::kRead, &Self::RunStatus},
-      {"KNN.NODES", Role::kRead, &Self::RunNodes},   {"KNN.ITEM", Role::kRead, &Self::RunItem},
-      {"KNN.USER", Role::kRead, &Self::RunUser},     {"KNN.EXPORT", Role::kAdmin, &Self::RunExport},
-      {"KNN.ADMIN", Role::kAdmin, &Self::RunAdmin},  {"PING", Role::kRead, &Self::RunPing},
-      {"ECHO", Role::kRead, &Self::RunEcho},         {"SELECT", Role::kRead, &Self::RunSelect},
-      {"INFO", Role::kRead, &Self::RunInfo},         {"CLIENT", Role::kRead, &Self::RunClient},
-      {"MULTI", Role::kNone, &Self::RunMulti},       {"QUIT", Role::kNone, &Self::RunQuit},
-      {"AUTH", Role::kNone, &Self::RunAuth},         {"HELLO", Role::kNone, &Self::RunHello},
+      {"KNN.GET", Role::kRead, &Self::RunGet},         {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
+      {"KNN.SEARCH", Role::kRead, &Self::RunSearch},   {"KNN.CHANGES", Role::kRead, &Self::RunChanges},
+      {"KNN.OFFSET", Role::kRead, &Self::RunOffset},   {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},
+      {"KNN.INFO", Role::kRead, &Self::RunRecord},     {"KNN.STATUS", Role::kRead, &Self::RunStatus},
+      {"KNN.NODES", Role::kRead, &Self::RunNodes},     {"KNN.ITEM", Role::kRead, &Self::RunItem},
+      {"KNN.USER", Role::kRead, &Self::RunUser},       {"KNN.EXPORT", Role::kAdmin, &Self::RunExport},
+      {"KNN.ADMIN", Role::kAdmin, &Self::RunAdmin},    {"PING", Role::kRead, &Self::RunPing},
+      {"ECHO", Role::kRead, &Self::RunEcho},           {"SELECT", Role::kRead, &Self::RunSelect},
+      {"INFO", Role::kRead, &Self::RunInfo},           {"CLIENT", Role::kRead, &Self::RunClient},
+      {"MULTI", Role::kNone, &Self::RunMulti},         {"QUIT", Role::kNone, &Self::RunQuit},
+      {"AUTH", Role::kNone, &Self::RunAuth},           {"HELLO", Role::kNone, &Self::RunHello},
+      {"KNN.HISTORY", Role::kRead, &Self::RunHistory},
   });
   const std::string& name = arguments[0];
   if (role_ != Role::kNone) slot_.RecordAuthentication();

@@ -152,6 +152,7 @@ class RespConnection : public net::Connection {
   void RunWrite(Arguments arguments);
   void RunSnapshot(Arguments arguments);
   void RunRecord(Arguments arguments);
+  void RunHistory(Arguments arguments);
   void RunStatus(Arguments arguments);
   void RunNodes(Arguments arguments);
   void RunItem(Arguments arguments);

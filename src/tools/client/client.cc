@@ -76,13 +76,18 @@ std::optional<UserList> ConvertEntry(RespReply& entry) {
   return UserList{CopyArray<uint64_t>(blobs[0].GetString()), CopyArray<double>(blobs[1].GetString())};
 }
 
-pb::ClusterStatus ParseStatus(const std::string& json) {
+template <typename Message>
+Message ParseJsonReply(std::string_view command, const std::string& json) {
   google::protobuf::util::JsonParseOptions options;
   options.ignore_unknown_fields = true;
-  pb::ClusterStatus status;
-  const auto result = google::protobuf::util::JsonStringToMessage(json, &status, options);
-  if (!result.ok()) throw Error(ErrorCode::kInvalid, "cannot parse KNN.STATUS: {}", result.ToString());
-  return status;
+  Message message;
+  const auto result = google::protobuf::util::JsonStringToMessage(json, &message, options);
+  if (!result.ok()) throw Error(ErrorCode::kInvalid, "cannot parse {}: {}", command, result.ToString());
+  return message;
+}
+
+pb::ClusterStatus ParseStatus(const std::string& json) {
+  return ParseJsonReply<pb::ClusterStatus>("KNN.STATUS", json);
 }
 
 // Returns a number that changes while a join or a replan advances, or 0 if none runs or no node answers.
@@ -255,6 +260,15 @@ pb::SnapshotRecord Client::GetRecord(const pb::RecordRequest& request) {
   }
   if (request.has_snapshot()) command.AddArguments("SNAPSHOT", request.snapshot());
   return ConvertRecord<pb::SnapshotRecord>(channel_->RunCommand(command.GetArguments()));
+}
+
+pb::SnapshotHistory Client::GetHistory(const pb::HistoryRequest& request) {
+  const std::string count = std::to_string(request.count());
+  const std::string before_snapshot = std::to_string(request.before_snapshot());
+  std::vector<std::string_view> command{"KNN.HISTORY", "COUNT", count};
+  if (request.has_before_snapshot()) command.insert(command.end(), {"BEFORE", before_snapshot});
+  if (request.lists_only_late()) command.emplace_back("LATE");
+  return ParseJsonReply<pb::SnapshotHistory>("KNN.HISTORY", channel_->RunCommand(command).GetString());
 }
 
 std::string Client::GetStatusJson(bool probes_members) {

@@ -97,6 +97,8 @@ class Client {
   pb::SnapshotRecord TakeSnapshot(const pb::SnapshotRequest& request = {});
   pb::SnapshotRecord GetRecord(const pb::RecordRequest& request = {});
 
+  pb::SnapshotHistory GetHistory(const pb::HistoryRequest& request);
+
   // The status lists the metadata members only with `probes_members`, which costs etcd several requests.
   pb::ClusterStatus GetStatus(bool probes_members = false);
   std::string GetStatusJson(bool probes_members);

@@ -25,6 +25,7 @@ from snapknn.routing import split_endpoint
 from snapknn.threads import STATE_LOCK, map_concurrently
 from snapknn.writes import Section, SectionFactory, Source
 
+_MAX_HISTORY_COUNT = 100
 _MAX_REQUEST_BYTES = 64 << 20
 # With k = 256 and scores, the reply for this many users is still below the limit of 16 MiB.
 _LOOKUP_USER_COUNT = 4000
@@ -405,6 +406,22 @@ class Client:
     def get_user_vector(self, user_id: Id) -> vectors.Vectors | None:
         record = self._inspect_row("KNN.USER", self._id_format.convert_to_unsigned(user_id, "user_id"))
         return None if record is None else np.frombuffer(record["vector"], "<f4")
+
+    def get_history(self, count: int = 20, *, only_late: bool = False) -> list[dict[str, Any]]:
+        """Returns the newest `count` snapshots as `snapknn history --json` lists them, oldest first."""
+        entries: list[dict[str, Any]] = []
+        while True:
+            page_size = min(int(count) - len(entries), _MAX_HISTORY_COUNT)
+            options: list[Argument] = ["COUNT", page_size, *(["LATE"] if only_late else [])]
+            if entries:
+                options += ["BEFORE", entries[0]["record"]["snapshot"]]
+            page = json.loads(self._run_command("KNN.HISTORY", *options))["snapshots"]
+            entries[:0] = page
+            if len(page) < page_size or len(entries) == int(count):
+                break
+        if entries:
+            self._observe_snapshot(entries[-1]["record"]["snapshot"])
+        return entries
 
     def get_status(self) -> dict[str, Any]:
         """Returns what `snapknn status --json` prints."""
