@@ -3,12 +3,15 @@
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <filesystem>
 #include <mutex>
 
 #include "cli/config_flags.h"
 #include "net/tls.h"
 #include "tools/formats/field_text.h"
+#include "tools/launcher/cluster_file.h"
 
 namespace snapknn::cli {
 namespace {
@@ -31,6 +34,22 @@ void PrintRetryWarning(const std::string& message) {
   fmt::print(stderr, "warning: {}\n", message);
 }
 
+std::vector<std::string> ExpandClusterDirectories(const std::vector<std::string>& values) {
+  std::vector<std::string> endpoints;
+  for (const std::string& value : values) {
+    std::error_code error;
+    if (value.empty() || !std::filesystem::is_directory(value, error)) {
+      endpoints.push_back(value);
+      continue;
+    }
+    const std::optional<launcher::ClusterFile> cluster = launcher::ReadClusterFile(value);
+    if (!cluster)
+      throw Error(ErrorCode::kInvalid, "--endpoint {} is a directory without a cluster.json", value);
+    std::ranges::copy(cluster->ListEndpoints(), std::back_inserter(endpoints));
+  }
+  return endpoints;
+}
+
 }  // namespace
 
 CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options) {
@@ -41,8 +60,14 @@ CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options) {
     options.password = StripPassword(net::ReadSecretFile(path));
   };
 
+  const auto set_endpoints = [&options](const std::vector<std::string>& values) {
+    options.endpoints = ExpandClusterDirectories(values);
+  };
+
   CLI::Option* const endpoint =
-      app.add_option("--endpoint", options.endpoints, "Any node; several, separated by commas, for failover")
+      app.add_option_function<std::vector<std::string>>(
+             "--endpoint", set_endpoints,
+             "Any node; several, separated by commas, for failover; or the directory of a local cluster")
           ->type_name("HOST:PORT")
           ->delimiter(',')
           ->allow_extra_args(false)

@@ -2,6 +2,9 @@
 
 import subprocess
 
+import pytest
+
+import snapknn
 from tests.metadata.members import create_hosts
 from tests.support.client import wait_until
 from tests.support.cluster import BINARY, run_snapknn
@@ -27,6 +30,16 @@ def test_endpoint_flag_overrides_the_environment(module_cluster, monkeypatch):
     monkeypatch.setenv("SNAPKNN_ENDPOINT", "not-an-endpoint")
     for command in (["status"], ["lookup", 1], ["verify"], ["replan"]):
         run_snapknn(*command, "--endpoint", module_cluster.endpoints[0])
+
+
+def test_directory_of_a_local_cluster_as_the_endpoint(module_cluster, tmp_path):
+    assert "3 of 3 live" in run_snapknn("status", "--endpoint", module_cluster.directory).stdout
+    for directory in (module_cluster.directory, str(module_cluster.directory)):
+        with snapknn.Client(directory) as client:
+            assert list(client.endpoints) == module_cluster.endpoints
+    assert "without a cluster.json" in run_snapknn("status", "--endpoint", tmp_path, check=False).stderr
+    with pytest.raises(snapknn.InvalidError, match=r"without a valid cluster\.json"):
+        snapknn.Client(tmp_path)
 
 
 def test_http_port_as_the_endpoint(module_cluster):

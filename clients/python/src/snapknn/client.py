@@ -21,7 +21,7 @@ from snapknn.dispatcher import Dispatcher
 from snapknn.errors import InvalidError, UnavailableError, UnknownOutcomeError
 from snapknn.ids import Id, IdFormat
 from snapknn.results import Changes, NeighborBatch, Neighbors, SnapshotRecord, StoredItem
-from snapknn.routing import split_endpoint
+from snapknn.routing import expand_endpoint, split_endpoint
 from snapknn.threads import STATE_LOCK, map_concurrently
 from snapknn.writes import Section, SectionFactory, Source
 
@@ -50,7 +50,8 @@ class Client:
     A pickled client holds its arguments, `min_snapshot` and `cluster_id`, and reconnects when it is loaded.
 
     Args:
-        endpoints: HOST:PORT of one or more nodes, as a sequence or separated by commas.
+        endpoints: HOST:PORT of one or more nodes, as a sequence or separated by commas, or the directory
+            of a local cluster.
         password: By default $SNAPKNN_PASSWORD. A byte order mark and surrounding whitespace are ignored.
         use_tls: Verifies the nodes against the system's certificate authorities.
         tls_ca_file: Verifies the nodes against this certificate authority only. Implies `use_tls`. If neither
@@ -71,7 +72,7 @@ class Client:
 
     def __init__(
         self,
-        endpoints: str | Sequence[str],
+        endpoints: str | os.PathLike[str] | Sequence[str],
         *,
         password: str | None = None,
         use_tls: bool | None = None,
@@ -84,9 +85,13 @@ class Client:
         cluster_id: str | None = None,
         signed_ids: bool = False,
     ) -> None:
-        if isinstance(endpoints, str):
+        if isinstance(endpoints, os.PathLike):
+            endpoints = [os.fspath(endpoints)]
+        elif isinstance(endpoints, str):
             endpoints = endpoints.split(",")
-        self.endpoints = tuple(str(endpoint).strip() for endpoint in endpoints)
+        self.endpoints = tuple(
+            endpoint for value in endpoints for endpoint in expand_endpoint(str(value).strip())
+        )
         for endpoint in self.endpoints or [""]:
             split_endpoint(endpoint)
         self._pickled_options = {

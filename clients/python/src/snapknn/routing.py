@@ -1,7 +1,10 @@
 """Which nodes hold a user. Any node answers any command, so a stale table costs only an extra hop."""
 
+import json
+import os
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from snapknn.errors import InvalidError
@@ -14,6 +17,17 @@ def get_shard_index(user_id: int, shard_count: int) -> int:
     value = ((user_id ^ (user_id >> 30)) * 0xBF58476D1CE4E5B9) & _MASK
     value = ((value ^ (value >> 27)) * 0x94D049BB133111EB) & _MASK
     return (((value ^ (value >> 31)) >> 32) * shard_count) >> 32
+
+
+def expand_endpoint(endpoint: str) -> list[str]:
+    """Returns the nodes' endpoints if `endpoint` is the directory of a local cluster, or else `endpoint`."""
+    if not os.path.isdir(endpoint):  # noqa: PTH112 (Path.is_dir raises in an unreadable working directory)
+        return [endpoint]
+    try:
+        processes = json.loads(Path(endpoint, "cluster.json").read_text())["processes"]
+        return [process["endpoint"] for process in processes if process["role"] == "node"]
+    except (OSError, ValueError, LookupError, TypeError) as error:
+        raise InvalidError(f"endpoint {endpoint!r} is a directory without a valid cluster.json") from error
 
 
 def split_endpoint(endpoint: str) -> tuple[str, int]:
