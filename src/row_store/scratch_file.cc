@@ -41,10 +41,11 @@ class PosixScratchFile : public ScratchFile {
 
   void PrefetchRanges(std::span<const FileRange> ranges) override {
     const bool limits_queue_depth = AreYieldsRequested();
-    for (size_t index = 0; index < ranges.size(); ++index) {
+    const std::vector<FileRange> requests = CoalesceRequests(ranges);
+    for (size_t index = 0; index < requests.size(); ++index) {
       if (limits_queue_depth && index % kReadsPerGroup == 0 && index > kReadsPerGroup)
-        WaitForPage(ranges[index - kReadsPerGroup - 1].offset);
-      posix_fadvise(descriptor_, ranges[index].offset, ranges[index].size, POSIX_FADV_WILLNEED);
+        WaitForPage(requests[index - kReadsPerGroup - 1].offset);
+      posix_fadvise(descriptor_, requests[index].offset, requests[index].size, POSIX_FADV_WILLNEED);
     }
   }
 
@@ -79,6 +80,24 @@ class PosixScratchFile : public ScratchFile {
 };
 
 }  // namespace
+
+std::vector<FileRange> CoalesceRequests(std::span<const FileRange> ranges) {
+  // A disk reads this many unneeded bytes faster than it serves another request.
+  constexpr uint64_t kMaxSkippedBytes = 16 << 10;
+  // A lookup's read may have to wait for several requests of this size.
+  constexpr uint64_t kMaxRequestBytes = 64 << 10;
+  std::vector<FileRange> requests;
+  for (const FileRange range : ranges) {
+    const uint64_t end = requests.empty() ? UINT64_MAX : requests.back().offset + requests.back().size;
+    if (range.offset >= end && range.offset - end <= kMaxSkippedBytes &&
+        range.offset + range.size - requests.back().offset <= kMaxRequestBytes) {
+      requests.back().size = range.offset + range.size - requests.back().offset;
+    } else {
+      requests.push_back(range);
+    }
+  }
+  return requests;
+}
 
 std::unique_ptr<ScratchFile> CreateScratchFile(const std::filesystem::path& directory) {
   return std::make_unique<PosixScratchFile>(directory);

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <memory>
 #include <span>
+#include <vector>
 
 namespace snapknn::row_store {
 
@@ -30,6 +31,9 @@ class ScratchFile {
   // Replaces the contents of `range` with zeros and releases its disk space.
   virtual void DiscardRange(FileRange range) = 0;
 };
+
+// Returns the disk requests for `ranges`. Consecutive ranges that lie close together share a request.
+std::vector<FileRange> CoalesceRequests(std::span<const FileRange> ranges);
 
 // Creates an unlinked file in `directory`, which must exist. Throws Error(kStorage).
 std::unique_ptr<ScratchFile> CreateScratchFile(const std::filesystem::path& directory);
