@@ -103,8 +103,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
                         membership_.GetRecords()};
   EpochStarter recovery_{term_,   state_,     phases_, rpc_,     membership_, steps_,
                          repair_, replanner_, health_, domains_, capacity_};
-  RoundRunner rounds_{term_,      state_,    phases_,    membership_,    steps_,
-                      sequencer_, schedule_, replanner_, segment_client_};
+  RoundRunner rounds_{term_,      state_,    phases_,    membership_,     steps_,
+                      sequencer_, schedule_, replanner_, segment_client_, capacity_};
   RoundDriver driver_{
       term_,        state_,     phases_,    steps_,      sequencer_,
       schedule_,    capacity_,  retention_, background_, space_gate_,

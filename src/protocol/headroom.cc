@@ -25,10 +25,12 @@ std::string DescribeMissingHeadroom(const pb::ClusterStatus& status, const NewRo
   const double memory_bytes = sum_bytes(&pb::RowCosts::Cost::memory_bytes);
   const double spilled_bytes = std::max(
       0.0, memory_bytes + sum_bytes(&pb::RowCosts::Cost::spillable_bytes) - costs.cache_headroom_bytes());
+  const double garbage_bytes =
+      std::max(0.0, sum_bytes(&pb::RowCosts::Cost::garbage_bytes) - costs.garbage_headroom_bytes());
   std::string shortage =
       describe_shortage(memory_bytes, status.memory_headroom_bytes(), "memory", "--memory-limit");
   if (!shortage.empty()) return shortage;
-  return describe_shortage(sum_bytes(&pb::RowCosts::Cost::segment_bytes) + spilled_bytes,
+  return describe_shortage(sum_bytes(&pb::RowCosts::Cost::segment_bytes) + spilled_bytes + garbage_bytes,
                            costs.compacted_disk_headroom_bytes(), "disk space", "--disk-limit");
 }
 

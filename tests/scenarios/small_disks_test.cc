@@ -55,6 +55,7 @@ class SmallDisksTest : public ClusterFixture {
   void SetCapacityUsed(double share) {
     AdvanceTime(5s);
     SetDiskLimits(disk_limit_bytes_ * WaitForStatus().disk_capacity_used() / share);
+    EXPECT_NEAR(WaitForStatus().disk_capacity_used(), share, 0.01 * share);
   }
 
   static pb::WriteRequest CreateItemWrite(uint64_t first_id, uint64_t count, float offset = 0) {
@@ -122,6 +123,13 @@ class SmallDisksTest : public ClusterFixture {
     })));
   }
 
+  double SumUsedDiskBytes() {
+    double byte_count = 0;
+    for (const size_t machine : cluster_->GetMachines())
+      byte_count += cluster_->GetDisk(machine).GetDiskUsage().used_bytes;
+    return byte_count;
+  }
+
   uint64_t CountRefusedFiles() {
     uint64_t count = 0;
     for (const size_t machine : cluster_->GetMachines())
@@ -172,6 +180,7 @@ class SmallDisksTest : public ClusterFixture {
 
 TEST_P(SmallDisksTest, PublishesPendingCutoffsThatEachReplaceAllLists) {
   LoadRows(kUserCount, 2000);
+  auto old_probe_counts = GetProbeCounts();
   SetRoundDelay(200ms);
   for (int count = 0; count < 16; ++count) {
     ExpireLayer();
@@ -180,6 +189,27 @@ TEST_P(SmallDisksTest, PublishesPendingCutoffsThatEachReplaceAllLists) {
   ASSERT_LT(WaitForStatus().snapshot().snapshot() + 8, GetLastCutoff());
   SetRoundDelay(0s);
   ASSERT_TRUE(WaitForLastCutoff());
+  ExpectSpaceReclaimedWithoutFailure();
+  ExpectStoredListsExact();
+  EXPECT_GT(GetProbeCounts()["searches_limited_by_delta_quota"],
+            old_probe_counts["searches_limited_by_delta_quota"]);
+}
+
+// Every new item enters every list.
+TEST_P(SmallDisksTest, ReachesBothListBudgetsAndPublishesEverySnapshot) {
+  LoadRows(kUserCount, 2000);
+  auto old_probe_counts = GetProbeCounts();
+  SetRoundDelay(200ms);
+  // Seven entries fit into the delta quota, so the lists grow until they reach the entry budget.
+  for (const uint64_t count : {uint64_t{2}, uint64_t{7}, uint64_t{7}, uint64_t{7}, kLayerSize}) {
+    first_live_id_ -= count;
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, CreateItemWrite(first_live_id_, count)))), "OK");
+    TakeCutoff();
+  }
+  SetRoundDelay(0s);
+  ASSERT_TRUE(WaitForLastCutoff());
+  for (const char* probe : {"smallest_list_budgets_granted", "entry_budget_reached", "delta_quota_reached"})
+    EXPECT_GT(GetProbeCounts()[probe], old_probe_counts[probe]) << probe;
   ExpectSpaceReclaimedWithoutFailure();
   ExpectStoredListsExact();
 }
@@ -278,9 +308,13 @@ TEST_P(SmallDisksTest, ClusterAboveItsCapacityNamesARemedyThatWorks) {
 
 // A pass would delay the rounds and revoke the pin, and could not make room for the largest round.
 TEST_P(SmallDisksTest, ClusterAboveItsCapacityRunsNoPassForLittleGarbage) {
-  LoadRows(kUserCount, 2000);
+  LoadRows(4 * kUserCount,
+           8000);  // With fewer rows, the padding of each round's files would be much garbage.
   for (int count = 0; count < 6; ++count) {
-    if (count == 3) SetCapacityUsed(2.5);
+    if (count == 3) {
+      SetDiskLimits(1.45 * SumUsedDiskBytes() / GetParam());
+      ASSERT_GT(WaitForStatus().disk_capacity_used(), 2);
+    }
     ASSERT_EQ(PinFirstSnapshot(), "OK");
     pb::WriteRequest request;
     AppendValue(*request.mutable_expired_item_ids(), first_live_id_++);
@@ -297,10 +331,7 @@ TEST_P(SmallDisksTest, PendingSnapshotWithoutDiskSpaceIsReportedBeforeARoundFail
   TakeCutoff();
   ASSERT_TRUE(WaitForLastCutoff());
   AdvanceTime(5s);
-  double used_bytes = 0;
-  for (const size_t machine : cluster_->GetMachines())
-    used_bytes += cluster_->GetDisk(machine).GetDiskUsage().used_bytes;
-  SetDiskLimits(1.3 * used_bytes / GetParam());
+  SetDiskLimits(1.3 * SumUsedDiskBytes() / GetParam());
   SetRoundDelay(500ms);
   ExpireLayer();
   TakeCutoff();
@@ -327,8 +358,8 @@ TEST_P(SmallDisksChangesTest, ChangeRecordsLeaveRoomForTheLargestRounds) {
     pb::WriteRequest request;
     AppendValue(*request.mutable_expired_item_ids(), first_live_id_++);
     ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, request))), "OK");
-    ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
-    first_ids_by_snapshot_.push_back(first_live_id_);
+    TakeCutoff();
+    MeasureTimeUntil([&] { return WaitForStatus().snapshot().snapshot() == GetLastCutoff(); });
   }
   for (int count = 0; count < 8; ++count) {
     ExpireLayer();

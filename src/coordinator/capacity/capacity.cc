@@ -9,6 +9,7 @@
 #include "base/byte_size.h"
 #include "base/disk_quota.h"
 #include "base/error.h"
+#include "base/probe.h"
 #include "coordinator/capacity/compaction_plan.h"
 #include "coordinator/capacity/disk_sizes.h"
 #include "coordinator/placement/partition_owners.h"
@@ -285,7 +286,70 @@ double Capacity::EstimateBallCopies() const {
   return plan.ball_count() == 0 ? 1 : std::min<double>(std::sqrt(resources_.node_count), plan.groups_size());
 }
 
-RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copies) const {
+double Capacity::EstimateListGrowth(const RowBytes& rows) const {
+  return rows.lists + rows.compacted_growth - engine::EstimateListBytes(config_, state_.head);
+}
+
+engine::ListBudgets Capacity::GetHeldBudgets(const Backlog& backlog) const {
+  engine::ListBudgets budgets = engine::GetMinListBudgets(config_);
+  const uint64_t user_count = state_.head.totals().user_count();
+  const uint64_t reserved_count = user_count * budgets.entry_budget;
+  if (user_count > 0 && state_.head.list_entry_count() > reserved_count) {
+    budgets.entry_budget +=
+        1 + (state_.head.list_entry_count() - reserved_count - 1) / (user_count + backlog.user_count);
+  }
+  return budgets;
+}
+
+engine::ListBudgets Capacity::GrantListBudgets(const Backlog& backlog) {
+  // The rest of the headroom is left to the writes that arrive during the round.
+  constexpr double kGrantedHeadroomFraction = 0.25;
+  const engine::ListBudgets min_budgets = engine::GetMinListBudgets(config_);
+  const engine::ListBudgets max_budgets = engine::GetMaxListBudgets(config_);
+  grant_ = {.round = state_.head.round().number() + 1};
+  if (!EnsureUsage()) return min_budgets;
+  if (resources_.disk_bytes == 0) return max_budgets;
+  // The stored surplus is left out, since it would otherwise grow by a part of the headroom in every round.
+  const auto get_demands = [&](const Backlog& rows, const engine::ListBudgets& budgets) {
+    return GetDiskDemands(resources_, rows, EstimateFutureBytes(rows, EstimateBallCopies(), budgets));
+  };
+  const DiskDemands min_demands = get_demands(backlog, min_budgets);
+  // The retry of a refused write has priority, unless it cannot fit anyway.
+  DiskDemands retry_demands = get_demands(refused_backlog_, min_budgets);
+  if (std::ranges::any_of(retry_demands, &Demand::IsShort)) retry_demands = min_demands;
+  for (uint32_t quota_bytes = max_budgets.delta_quota_bytes; quota_bytes > min_budgets.delta_quota_bytes;
+       quota_bytes -= quota_bytes / 4) {
+    // Both budgets rise by the same number of bytes.
+    const uint32_t surplus_count = (quota_bytes - min_budgets.delta_quota_bytes) / sizeof(Neighbor);
+    const engine::ListBudgets budgets{
+        std::min(min_budgets.entry_budget + surplus_count, max_budgets.entry_budget), quota_bytes};
+    const RowBytes rows = EstimateFutureBytes(backlog, EstimateBallCopies(), budgets);
+    const DiskDemands demands = GetDiskDemands(resources_, backlog, rows);
+    Grant grant = grant_;
+    bool fits =
+        EstimateRequiredFreeBytes(resources_, backlog, rows) <= GetFreeSegmentBytes() * GetCopyCount();
+    for (size_t index = 0; index < demands.size(); ++index) {
+      grant.added_bytes[index] = demands[index].needed_bytes - min_demands[index].needed_bytes;
+      fits &= grant.added_bytes[index] <=
+              kGrantedHeadroomFraction *
+                  std::min(min_demands[index].GetHeadroomBytes(), retry_demands[index].GetHeadroomBytes());
+    }
+    if (!fits) continue;
+    grant_ = grant;
+    return budgets;
+  }
+  CountProbe("smallest_list_budgets_granted");
+  return min_budgets;
+}
+
+bool Capacity::NeedsGrantedSpace(const Backlog& backlog) const {
+  if (resources_.disk_bytes == 0 || grant_.round <= state_.head.round().number()) return false;
+  const DiskDemands demands = GetDiskDemands(resources_, backlog, EstimateFutureBytes(backlog));
+  return !std::ranges::equal(grant_.added_bytes, demands, std::less(), {}, &Demand::GetHeadroomBytes);
+}
+
+RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copies,
+                                       std::optional<engine::ListBudgets> budgets) const {
   pb::Head future;
   pb::SnapshotRecord& totals = *future.mutable_totals() = state_.head.totals();
   const Backlog applied = backlog.entry_count > 0 ? CountAppliedRows(state_) : Backlog();
@@ -296,7 +360,11 @@ RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copie
   totals.set_exclusion_count(totals.exclusion_count() + backlog.exclusion_count -
                              std::min(backlog.exclusion_count, applied.exclusion_count));
   totals.set_ball_copy_count(static_cast<uint64_t>(totals.user_count() * ball_copies));
-  return EstimateRowBytes(config_, future);
+  RowBytes rows = EstimateRowBytes(config_, future, budgets);
+  rows.round_growth +=
+      std::min<uint64_t>(totals.user_count(), state_.topology->GetShardCount()) *
+      engine::ComputeMaxListGrowth(config_, engine::GetMinListBudgets(config_)).shard_round_bytes;
+  return rows;
 }
 
 double Capacity::ComputeMaxBallCopies() const {
@@ -312,8 +380,7 @@ double Capacity::ComputeMaxBallCopies() const {
     if (rows.required_memory >= resources_.usable_memory_bytes) return false;
     if (ball_copies <= EstimateBallCopies()) return true;
     return rows.required_memory + reserved_bytes < resources_.usable_memory_bytes &&
-           EstimatePeakDiskBytes(rows, resources_.usable_memory_bytes, resources_.disk_count,
-                                 GetCopyCount()) < kUsableDiskFraction * resources_.disk_bytes;
+           EstimatePeakBytes(resources_, rows) < kUsableDiskFraction * resources_.disk_bytes;
   };
   double ball_copies = state_.topology->GetLiveNodes().size();
   while (ball_copies > 1 && !do_copies_fit(ball_copies)) ball_copies *= 0.95;
@@ -385,10 +452,14 @@ const Capacity::SegmentSizes& Capacity::GetSegmentSizes() const {
 }
 
 double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Backlog& backlog,
+                                           const RowBytes& rows, double compacted_growth,
                                            double min_compaction_bytes) const {
-  const RowBytes rows = EstimateFutureBytes(backlog, EstimateBallCopies());
-  const double new_row_bytes = rows.checkpoints - EstimateRowBytes(config_, state_.head).checkpoints;
-  const double growth_bytes = std::max<double>(backlog.byte_count, new_row_bytes) + rows.stored_growth;
+  // The lists of pending users are part of the delta quota.
+  const RowBytes stored_rows = EstimateRowBytes(config_, state_.head);
+  const double new_row_bytes =
+      (rows.checkpoints - rows.lists) - (stored_rows.checkpoints - stored_rows.lists);
+  const double growth_bytes =
+      std::max<double>(backlog.byte_count, new_row_bytes) + rows.round_growth + compacted_growth;
   // A pending checkpoint either replaces segments or can be deleted, so it is part of the compaction's room.
   const SegmentSizes& sizes = GetSegmentSizes();
   const double compaction_bytes =
@@ -400,9 +471,8 @@ double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Bac
          std::max(0.0, scratch_growth);
 }
 
-double Capacity::EstimateFuturePeakDiskBytes(const Resources& resources, const Backlog& backlog) const {
-  return EstimatePeakDiskBytes(EstimateFutureBytes(backlog, EstimateBallCopies()),
-                               resources.usable_memory_bytes, resources.disk_count, GetCopyCount());
+double Capacity::EstimatePeakBytes(const Resources& resources, const RowBytes& rows) const {
+  return EstimatePeakDiskBytes(rows, resources.usable_memory_bytes, resources.disk_count, GetCopyCount());
 }
 
 double Capacity::GetChangeRecordBytes() const {
@@ -412,55 +482,68 @@ double Capacity::GetChangeRecordBytes() const {
 // The other half of the headroom is left to the inserts.
 double Capacity::ComputeChangeRecordBudget(const Backlog& backlog) const {
   if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
+  constexpr double kMinOverheadBytes = 256 * kDiskBlockBytes;
+  const RowBytes rows = EstimateFutureBytes(backlog);
   const double headroom_bytes =
-      kUsableDiskFraction * resources_.disk_bytes - EstimateFuturePeakDiskBytes(resources_, backlog);
+      kUsableDiskFraction * resources_.disk_bytes - EstimatePeakBytes(resources_, rows);
   // The segments' headers and padding take a part of the unusable share.
   const double overhead_bytes =
-      std::max(kReservedChangeRecordCount * kDiskBlockBytes,
-               0.2 * (1 - kUsableDiskFraction) * resources_.disk_bytes / GetCopyCount());
-  return EstimateFutureBytes(backlog).change_records + overhead_bytes +
-         std::max(0.0, headroom_bytes) / 2 / GetCopyCount();
+      std::max(kMinOverheadBytes, 0.2 * (1 - kUsableDiskFraction) * resources_.disk_bytes / GetCopyCount());
+  return rows.change_records + overhead_bytes + std::max(0.0, headroom_bytes) / 2 / GetCopyCount();
 }
 
-// At this pace, the records of one retention period take the last part of the budget. The reserved room makes
-// the longest delay suffice even if every user changes.
+// At this pace, the records of one retention period take the last part of the budget.
 Duration Capacity::ComputeSnapshotDelay(double added_record_bytes, const Backlog& backlog) const {
   const double budget_bytes = ComputeChangeRecordBudget(backlog);
   if (GetChangeRecordBytes() <= (1 - kPacedChangeFraction) * budget_bytes) return {};
-  const double budget_share = std::min(added_record_bytes / budget_bytes, 1 / kReservedChangeRecordCount);
+  const double budget_share = std::min(added_record_bytes / budget_bytes, kPacedChangeFraction);
   return std::chrono::duration_cast<Duration>(kRetentionPeriod * budget_share / kPacedChangeFraction);
 }
 
+bool Capacity::DoesPeakExceedDisks(RowBytes rows) const {
+  rows.change_records = 0;
+  return resources_.disk_bytes > 0 &&
+         EstimatePeakBytes(resources_, rows) > resources_.max_segment_bytes + resources_.scratch_bytes;
+}
+
 bool Capacity::DoRowsExceedDisks(const Backlog& backlog) const {
-  const double reserved_bytes = EstimateFutureBytes(backlog).change_records * GetCopyCount();
-  return resources_.disk_bytes > 0 && EstimateFuturePeakDiskBytes(resources_, backlog) - reserved_bytes >
-                                          resources_.max_segment_bytes + resources_.scratch_bytes;
+  RowBytes rows = EstimateFutureBytes(backlog);
+  rows.compacted_growth = 0;
+  return DoesPeakExceedDisks(rows);
 }
 
 bool Capacity::MayRoundExceedDiskSpace(const Backlog& backlog) const {
-  if (HasDiskSpaceForRound(backlog)) return false;
+  if (failed_round_ > state_.head.round().number() && !HasDiskSpaceForRound(backlog)) return true;
   // While a second version of all shards fits, the usual snapshots do too.
-  return failed_round_ > state_.head.round().number() ||
-         (state_.FindPendingSnapshot() != nullptr && DoRowsExceedDisks(backlog) &&
-          GetFreeSegmentBytesAfterGc() < state_.GetShardSegmentBytes());
+  return state_.FindPendingSnapshot() != nullptr && DoesPeakExceedDisks(EstimateFutureBytes(backlog)) &&
+         GetFreeSegmentBytesAfterGc() < state_.GetShardSegmentBytes();
+}
+
+Capacity::DiskDemands Capacity::GetDiskDemands(const Resources& resources, const Backlog& backlog,
+                                               const RowBytes& rows) const {
+  const double used_bytes =
+      std::max(resources.used_disk_bytes, resources.scratch_bytes + ComputeReferencedDiskBytes());
+  const double list_growth = EstimateListGrowth(rows);
+  // A compaction frees the obsolete rows before the lists need their room. A pending checkpoint may become
+  // the compaction's output.
+  const SegmentSizes& sizes = GetSegmentSizes();
+  const double garbage_bytes =
+      std::max(0.0, state_.GetShardSegmentBytes() - sizes.pending_checkpoint_bytes - sizes.compacted_bytes);
+  // New data must leave the reserves alone. It exists twice, since a round writes its deltas before it
+  // deletes the log.
+  const double measured_bytes =
+      used_bytes + (backlog.byte_count - std::min(garbage_bytes, list_growth)) * GetCopyCount() +
+      EstimateRequiredFreeBytes(resources, backlog, rows, list_growth,
+                                kDiskReserveFraction * (used_bytes - resources.scratch_bytes));
+  return {Demand{std::max(EstimatePeakBytes(resources, rows), measured_bytes) + resources.skew_disk_bytes,
+                 kUsableDiskFraction * resources.disk_bytes, resources.skew_disk_bytes},
+          Demand{EstimatePeakScratchBytes(rows, resources.usable_memory_bytes) + resources.skew_scratch_bytes,
+                 kUsableDiskFraction * resources.max_scratch_bytes, resources.skew_scratch_bytes,
+                 /*is_for_scratch_files=*/true}};
 }
 
 Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backlog& backlog) const {
-  const double peak_bytes = EstimateFuturePeakDiskBytes(resources, backlog);
-  // New data must leave the reserves alone. It exists twice, since a round writes its deltas before it
-  // deletes the log.
-  const double used_bytes =
-      std::max(resources.used_disk_bytes, resources.scratch_bytes + ComputeReferencedDiskBytes());
-  const double measured_bytes =
-      used_bytes + backlog.byte_count * GetCopyCount() +
-      EstimateRequiredFreeBytes(resources, backlog, kDiskReserveFraction * used_bytes);
-  const Demand total{std::max(peak_bytes, measured_bytes) + resources.skew_disk_bytes,
-                     kUsableDiskFraction * resources.disk_bytes, resources.skew_disk_bytes};
-  const Demand scratch{EstimatePeakScratchBytes(EstimateFutureBytes(backlog, EstimateBallCopies()),
-                                                resources.usable_memory_bytes) +
-                           resources.skew_scratch_bytes,
-                       kUsableDiskFraction * resources.max_scratch_bytes, resources.skew_scratch_bytes,
-                       /*is_for_scratch_files=*/true};
+  const auto [total, scratch] = GetDiskDemands(resources, backlog, EstimateFutureBytes(backlog));
   return scratch.needed_bytes * total.available_bytes > total.needed_bytes * scratch.available_bytes ? scratch
                                                                                                      : total;
 }
@@ -646,12 +729,14 @@ void Capacity::RequireHeadroom(const Backlog& backlog) {
   if (!EnsureUsage()) throw Error(ErrorCode::kBusy, "{}", kNoUsageMessage);
   last_shortage_ = DescribeShortage(resources_, backlog);
   last_shortage_time_ = usage_time_;
-  if (last_shortage_.empty()) return;
+  if (last_shortage_.empty() && !NeedsGrantedSpace(backlog)) return;
   is_last_shortage_of_memory_ = GetMemoryDemand(resources_, backlog).IsShort();
   if (!is_last_shortage_of_memory_) {
     refused_backlog_ = backlog;
     refused_backlog_time_ = usage_time_;
   }
+  if (last_shortage_.empty())
+    throw Error(ErrorCode::kBusy, "the running round holds the disk space that this write needs. Retry it");
   throw Error(ErrorCode::kBusy, "{}", last_shortage_);
 }
 
@@ -694,16 +779,25 @@ pb::RowCosts Capacity::ComputeRowCosts(Backlog backlog) const {
   // Below this many items, further ones would cost nothing.
   if (state_.head.totals().item_count() + backlog.item_count < GetListLength(config_))
     backlog.item_count = GetListLength(config_);
-  const RowBytes rows = EstimateFutureBytes(backlog);
+  // Below this many users, each one would also pay for a shard.
+  if (state_.head.totals().user_count() + backlog.user_count < state_.topology->GetShardCount())
+    backlog.user_count = state_.topology->GetShardCount();
+  // A surplus of entries yields to new rows.
+  const RowBytes rows = EstimateFutureBytes(backlog, EstimateBallCopies());
+  const auto get_segment_bytes = [&](const RowBytes& sizes) {
+    return EstimatePeakSegmentBytes(sizes, resources_.disk_count) -
+           std::max(0.0, sizes.GetExcessGarbageBytes());
+  };
   const auto compute_cost = [&](uint64_t Backlog::* count) {
     Backlog larger_backlog = backlog;
     ++(larger_backlog.*count);
-    const RowBytes more_rows = EstimateFutureBytes(larger_backlog);
+    const RowBytes more_rows = EstimateFutureBytes(larger_backlog, EstimateBallCopies());
     pb::RowCosts::Cost cost;
     cost.set_memory_bytes(more_rows.required_memory - rows.required_memory);
-    cost.set_segment_bytes(GetCopyCount() * (EstimatePeakSegmentBytes(more_rows, resources_.disk_count) -
-                                             EstimatePeakSegmentBytes(rows, resources_.disk_count)));
+    cost.set_segment_bytes(GetCopyCount() * (get_segment_bytes(more_rows) - get_segment_bytes(rows)));
     cost.set_spillable_bytes(more_rows.GetPeakSpillableBytes() - rows.GetPeakSpillableBytes());
+    cost.set_garbage_bytes(GetCopyCount() *
+                           (more_rows.GetExcessGarbageBytes() - rows.GetExcessGarbageBytes()));
     return cost;
   };
   pb::RowCosts costs;
@@ -712,8 +806,10 @@ pb::RowCosts Capacity::ComputeRowCosts(Backlog backlog) const {
   *costs.mutable_exclusion() = compute_cost(&Backlog::exclusion_count);
   costs.set_cache_headroom_bytes(static_cast<uint64_t>(
       std::max(0.0, resources_.usable_memory_bytes - rows.required_memory - rows.GetPeakSpillableBytes())));
-  costs.set_compacted_disk_headroom_bytes(static_cast<int64_t>(
-      kUsableDiskFraction * resources_.disk_bytes - EstimateFuturePeakDiskBytes(resources_, backlog)));
+  costs.set_compacted_disk_headroom_bytes(static_cast<int64_t>(kUsableDiskFraction * resources_.disk_bytes -
+                                                               EstimatePeakBytes(resources_, rows)));
+  costs.set_garbage_headroom_bytes(
+      static_cast<uint64_t>(std::max(0.0, -rows.GetExcessGarbageBytes() * GetCopyCount())));
   return costs;
 }
 
@@ -732,10 +828,11 @@ void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& statu
   if (const std::string cause = DescribeBlockedReclamation(); !cause.empty())
     status.add_problems("the reclamation of disk space is blocked, because " + cause);
   if (MayRoundExceedDiskSpace(backlog)) {
+    const RowBytes rows = EstimateFutureBytes(backlog);
     status.add_problems(fmt::format(
-        "snapshots may stop for lack of disk space: a round may need {}, but {} is free. "
+        "snapshots may stop for lack of disk space: their rounds may need {}, but {} is free. "
         "Removals free nothing before the pending snapshots are published. Add nodes, or raise --disk-limit",
-        FormatByteSize(EstimateRequiredFreeBytes(resources_, backlog)),
+        FormatByteSize(EstimateRequiredFreeBytes(resources_, backlog, rows, EstimateListGrowth(rows))),
         FormatByteSize(GetFreeSegmentBytes() * GetCopyCount())));
   }
 }
@@ -770,7 +867,7 @@ bool Capacity::HasUndeletedSegments() const {
 
 bool Capacity::HasDiskSpaceForRound(const Backlog& backlog) const {
   return !EnsureUsage() || resources_.disk_bytes == 0 ||
-         GetFreeSegmentBytes() * GetCopyCount() >= EstimateRequiredFreeBytes(resources_, backlog);
+         GetFreeSegmentBytes() * GetCopyCount() >= EstimateRequiredFreeBytes(backlog);
 }
 
 double Capacity::GetLogUtilization(const Backlog& backlog) const {
@@ -780,8 +877,9 @@ double Capacity::GetLogUtilization(const Backlog& backlog) const {
 
 double Capacity::GetSpareDiskBytes() const {
   if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
+  const RowBytes rows = EstimateFutureBytes({});
   return kCompactionStartFraction * resources_.disk_bytes - resources_.used_disk_bytes -
-         EstimateRequiredFreeBytes(resources_, {});
+         EstimateRequiredFreeBytes(resources_, {}, rows, EstimateListGrowth(rows));
 }
 
 bool Capacity::HasRoomForAllShards() const {

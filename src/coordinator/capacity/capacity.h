@@ -66,8 +66,13 @@ class Capacity {
 
   // Assumes that `backlog` has only new IDs, and that every user has been searched and has a full list.
   RowBytes EstimateFutureBytes(const Backlog& backlog) const {
-    return EstimateFutureBytes(backlog, EstimateBallCopies());
+    return EstimateFutureBytes(backlog, EstimateBallCopies(), GetHeldBudgets(backlog));
   }
+  // Returns what one copy of the segments gains once the lists of `rows` are searched and at their budget.
+  double EstimateListGrowth(const RowBytes& rows) const;
+  // Returns the budgets of the round that starts now. Larger ones than the smallest take a part of the disk
+  // headroom, which admission leaves to them until that round is committed.
+  engine::ListBudgets GrantListBudgets(const Backlog& backlog);
 
   // Returns how far all rows, spillable ones included, are below half of the memory capacity. The planner may
   // spend this on ball copies. It may be negative, and is 0 if no node has reported a limit.
@@ -83,8 +88,8 @@ class Capacity {
   double ComputeMaxPartitionRows(double tolerance_share) const;
   MemorySkew MeasureMemorySkew() const;
 
-  // Returns whether the disks have room for the largest round that `backlog` and the next cutoff can cause,
-  // and for a compaction after it.
+  // Returns whether the disks have room for `backlog` and a round with the smallest delta quota, and for a
+  // compaction after it.
   bool HasDiskSpaceForRound(const Backlog& backlog) const;
   // Returns whether the rows alone need more than all live disks, so that no compaction can make that room.
   bool DoRowsExceedDisks(const Backlog& backlog) const;
@@ -105,7 +110,7 @@ class Capacity {
   // Returns the disk space of one copy of the records of KNN.CHANGES, at most.
   double GetChangeRecordBytes() const;
   // Returns how long the next snapshot must wait after one that has added `added_record_bytes` to those, so
-  // that they stay within their budget. It is 0 while they are far from that, and at most 11 s.
+  // that they stay within their budget. It is 0 while they are far from that.
   Duration ComputeSnapshotDelay(double added_record_bytes, const Backlog& backlog) const;
 
   // Returns whether the disks approach their capacity.
@@ -151,11 +156,19 @@ class Capacity {
   };
   struct Demand {
     bool IsShort() const { return needed_bytes >= available_bytes; }
+    double GetHeadroomBytes() const { return available_bytes - needed_bytes; }
 
     double needed_bytes;
     double available_bytes;
     double skew_bytes = 0;  // The part of needed_bytes that even scratch files would recover.
     bool is_for_scratch_files = false;
+  };
+  // The demand on all disks together, and that of the scratch files on the fullest one.
+  using DiskDemands = std::array<Demand, 2>;
+  // What the budgets of a round add to each of those.
+  struct Grant {
+    uint64_t round = 0;
+    std::array<double, 2> added_bytes{};
   };
 
   // The sizes of one copy, by compaction_plan.h.
@@ -187,27 +200,41 @@ class Capacity {
   // Returns the size of all copies of one shard's checkpoint.
   double EstimateShardDiskBytes() const;
   double EstimateBallCopies() const;
-  RowBytes EstimateFutureBytes(const Backlog& backlog, double ball_copies) const;
+  // Returns the smallest budgets, with an entry budget that includes the surplus which the shards store now.
+  engine::ListBudgets GetHeldBudgets(const Backlog& backlog) const;
+  RowBytes EstimateFutureBytes(const Backlog& backlog, double ball_copies,
+                               std::optional<engine::ListBudgets> budgets = std::nullopt) const;
   // Returns the size that one copy of the change records may reach.
   double ComputeChangeRecordBudget(const Backlog& backlog) const;
 
   const SegmentSizes& GetSegmentSizes() const;
-  // Returns the free disk space that `backlog`, the largest round and a compaction need. The compaction's
-  // part is at least `min_compaction_bytes`.
-  double EstimateRequiredFreeBytes(const Resources& resources, const Backlog& backlog,
-                                   double min_compaction_bytes = 0) const;
+  // Returns the free disk space that `backlog`, a round of `rows` and a compaction need, if one copy of the
+  // compacted shards also grows by `compacted_growth`. The compaction's part is at least
+  // `min_compaction_bytes`.
+  double EstimateRequiredFreeBytes(const Resources& resources, const Backlog& backlog, const RowBytes& rows,
+                                   double compacted_growth = 0, double min_compaction_bytes = 0) const;
+  double EstimateRequiredFreeBytes(const Backlog& backlog) const {
+    return EstimateRequiredFreeBytes(resources_, backlog, EstimateFutureBytes(backlog));
+  }
   // Returns how much more the disks can hold before IsDiskSpaceLow.
   double GetSpareDiskBytes() const;
   // Returns the free disk space by the metadata, which has no delay but lacks the undeleted segments.
   double ComputeFreeDiskBytesAfterGc() const;
   double ComputeReferencedDiskBytes() const;
 
-  double EstimateFuturePeakDiskBytes(const Resources& resources, const Backlog& backlog) const;
+  double EstimatePeakBytes(const Resources& resources, const RowBytes& rows) const;
+  // Leaves out the change records, and the loss of a node.
+  bool DoesPeakExceedDisks(RowBytes rows) const;
   // Returns whether a round has failed without its room, or a pending snapshot may not fit.
   bool MayRoundExceedDiskSpace(const Backlog& backlog) const;
 
   Demand GetMemoryDemand(const Resources& resources, const Backlog& backlog) const;
+  DiskDemands GetDiskDemands(const Resources& resources, const Backlog& backlog, const RowBytes& rows) const;
+  // Returns the one of those with the larger share.
   Demand GetDiskDemand(const Resources& resources, const Backlog& backlog) const;
+
+  // Returns whether `backlog` needs disk space that the running round's budgets hold.
+  bool NeedsGrantedSpace(const Backlog& backlog) const;
 
   // Names the resource that has no room for `backlog`, and the remedy. The result is empty if all have room.
   std::string DescribeShortage(const Resources& resources, const Backlog& backlog) const;
@@ -231,6 +258,7 @@ class Capacity {
   Resources resources_;
   mutable SegmentSizes segment_sizes_;
   uint64_t failed_round_ = 0;
+  Grant grant_;
   Duration usage_time_{};  // Of the last RecordUsage.
   // Why the last write that adds data was refused. It is empty if that write was accepted, or is long past.
   std::string last_shortage_;

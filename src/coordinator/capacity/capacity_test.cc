@@ -288,8 +288,8 @@ class FullSizeCapacityTest : public CapacityTest, public testing::WithParamInter
 };
 
 INSTANTIATE_TEST_SUITE_P(, FullSizeCapacityTest,
-                         testing::Values(Machines{384, 4 * kGibibyte, 80'000 * kMegabyte},
-                                         Machines{12, 128 * kGibibyte, 3'000'000 * kMegabyte}));
+                         testing::Values(Machines{450, 4 * kGibibyte, 24'000 * kMegabyte},
+                                         Machines{12, 128 * kGibibyte, 1'050'000 * kMegabyte}));
 
 TEST_P(FullSizeCapacityTest, AdmitsAllUsersBeforeTheFirstSearch) {
   StoreRows(kItemCount);
@@ -301,11 +301,17 @@ TEST_P(FullSizeCapacityTest, AdmitsAllUsersBeforeTheFirstSearch) {
 // On separated topics, a ball has about two copies, and the fullest of 500 nodes indexes 1.55 times the mean.
 TEST_P(FullSizeCapacityTest, AdmitsWritesAfterTheJoinOfSeparatedTopics) {
   constexpr double kBallCopies = 2.1;
-  constexpr double kDiskBytesPerUser = 19'000;
   StoreRows(kItemCount, kUserCount, kBallCopies);
   AddRequiredMemory(1, 0.55 * (kItemCount + kBallCopies * kUserCount) *
                            partition::GetIndexRowBytes(config_.space) / nodes_.size());
-  for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(kDiskBytesPerUser * kUserCount / nodes_.size());
+  // A quarter of the segments is obsolete, and no row is cached.
+  const RowBytes rows = EstimateRowBytes(config_, state_.head);
+  *state_.snapshots.rows[0].mutable_record() = state_.head.totals();
+  state_.checkpoints.segment_bytes = rows.checkpoints / 0.75;
+  for (pb::NodeStatus& node : nodes_) {
+    node.set_spilled_bytes(rows.spillable_memory / nodes_.size());
+    node.set_disk_bytes(node.spilled_bytes() + 3 * state_.checkpoints.segment_bytes / nodes_.size());
+  }
   const pb::ClusterStatus status = RecordAndDescribe();
   EXPECT_LT(status.memory_capacity_used(), 0.9);
   EXPECT_LT(status.disk_capacity_used(), 0.85);
@@ -323,6 +329,94 @@ TEST_P(FullSizeCapacityTest, PlanMayHaveAsManyCopiesAsFit) {
   EXPECT_THAT(RecordAndDescribe(1min).problems(), IsEmpty());
   StoreRows(kItemCount, kUserCount, 1.2 * ball_copies);
   EXPECT_THAT(RecordAndDescribe(2min).problems(), ElementsAre(HasSubstr("full")));
+}
+
+// Returns the disk capacity that the rows take on nodes of 4 GiB, with 2.1 copies of a ball.
+double EstimateDiskCapacity(uint64_t user_count, uint64_t item_count, uint32_t node_count) {
+  pb::Head head;
+  head.mutable_totals()->set_user_count(user_count);
+  head.mutable_totals()->set_item_count(item_count);
+  head.mutable_totals()->set_ball_copy_count(node_count == 1 ? user_count : 2.1 * user_count);
+  const uint32_t survivor_count = node_count - (node_count > 2);
+  return EstimatePeakDiskBytes(EstimateRowBytes({}, head),
+                               survivor_count * ComputeRowMemoryLimit(4 * kGibibyte), survivor_count,
+                               std::min(node_count, 3U));
+}
+
+TEST(DiskModelTest, UserWithItsItemsTakesAtMost28KilobytesFrom32Nodes) {
+  for (const uint32_t node_count : {32, 38, 384, 450}) {
+    const uint64_t user_count = uint64_t{300'000'000} * std::min(node_count, 384U) / 384;
+    EXPECT_LE(EstimateDiskCapacity(user_count, user_count * 20 / 3, node_count) / user_count, 28e3)
+        << node_count;
+  }
+}
+
+TEST(DiskModelTest, OneNodeNeedsAtMost16GigabytesForAMillionUsersAndItems) {
+  EXPECT_LE(EstimateDiskCapacity(1'000'000, 1'000'000, 1), 16e9);
+}
+
+// `cluster up` divides 95% of the free space, and of a machine's 32 GiB, among its nodes.
+TEST_F(CapacityTest, LocalClustersOfTheDocumentationFitInto70Gigabytes) {
+  CreateCluster(4, 0.95 * 0.9 * 8 * kGibibyte, 0.95 * 70e9 / 4);
+  StoreRows(8'000'000, 1'200'000, 2);
+  EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());
+  CreateCluster(1, 0.95 * 0.9 * 32 * kGibibyte, 0.95 * 70e9);
+  EditPlacement([](pb::Placement& placement) { placement.mutable_schema()->set_copy_count(1); });
+  StoreRows(20'000'000, 3'000'000);
+  EXPECT_THAT(RecordAndDescribe(1min).problems(), IsEmpty());
+}
+
+class ListBudgetGrantTest : public CapacityTest {
+ protected:
+  static constexpr uint64_t kUserCount = 100'000;
+
+  ListBudgetGrantTest() { StoreRows(1000, kUserCount); }
+
+  void SetCapacityUsed(double share) {
+    const double factor = RecordAndDescribe().disk_capacity_used() / share;
+    for (pb::NodeStatus& node : nodes_) node.set_disk_limit_bytes(factor * node.disk_limit_bytes());
+    ASSERT_NEAR(RecordAndDescribe().disk_capacity_used(), share, 1e-4);
+  }
+
+  void CommitRound() { state_.head.mutable_round()->set_number(state_.head.round().number() + 1); }
+};
+
+TEST_F(ListBudgetGrantTest, BudgetsFallFromTheLargestToTheSmallestAsTheDisksFill) {
+  RecordAndDescribe();
+  engine::ListBudgets budgets = capacity_.GrantListBudgets({});
+  EXPECT_EQ(budgets, engine::GetMaxListBudgets(config_));
+  for (const double share : {0.1, 0.3, 0.6, 0.999}) {
+    SetCapacityUsed(share);
+    const engine::ListBudgets previous = std::exchange(budgets, capacity_.GrantListBudgets({}));
+    EXPECT_LT(budgets.delta_quota_bytes, previous.delta_quota_bytes);
+    EXPECT_LE(budgets.entry_budget, previous.entry_budget);
+  }
+  EXPECT_EQ(budgets, (engine::ListBudgets{166, 128}));
+  EXPECT_TRUE(capacity_.HasDiskSpaceForRound({}));
+}
+
+TEST_F(ListBudgetGrantTest, WriteThatNeedsTheGrantedSpaceIsAdmittedDuringTheNextRound) {
+  SetCapacityUsed(0.5);
+  capacity_.GrantListBudgets({});
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.user_count = kUserCount * 7 / 10}));
+  const Backlog write{.user_count = kUserCount * 9 / 10};
+  EXPECT_THAT([&] { capacity_.RequireHeadroom(write); },
+              ThrowsMessage<Error>(HasSubstr("the running round")));
+  EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());
+  CommitRound();
+  capacity_.GrantListBudgets({});
+  EXPECT_NO_THROW(capacity_.RequireHeadroom(write));
+}
+
+TEST_F(ListBudgetGrantTest, SurplusEntriesCountAsUsedButDoNotRaiseTheNextGrant) {
+  SetCapacityUsed(0.5);
+  const engine::ListBudgets budgets = capacity_.GrantListBudgets({});
+  CommitRound();
+  state_.head.set_list_entry_count(kUserCount * engine::GetMinListBudgets(config_).entry_budget);
+  EXPECT_NEAR(RecordAndDescribe().disk_capacity_used(), 0.5, 1e-4);
+  state_.head.set_list_entry_count(kUserCount * budgets.entry_budget);
+  EXPECT_GT(RecordAndDescribe().disk_capacity_used(), 0.52);
+  EXPECT_EQ(capacity_.GrantListBudgets({}), budgets);
 }
 
 TEST_F(CapacityTest, UsersOfAPlanForBallsMayGetTheCopiesOfASquareGrid) {

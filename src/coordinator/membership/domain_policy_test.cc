@@ -36,7 +36,7 @@ class DomainPolicyTest : public testing::Test {
 
   bool IsPlacementOutdated() { return policy_.IsPlacementOutdated(time_ += 1s); }
 
-  // One copy of a million users needs over two disks.
+  // One copy of 3.2 million users needs about two disks.
   void SetUserCount(uint64_t count) { state_.head.mutable_totals()->set_user_count(count); }
 
   const ClusterConfig config_{.node_count = 8};
@@ -51,7 +51,7 @@ class DomainPolicyTest : public testing::Test {
 
 TEST_F(DomainPolicyTest, ThirdDomainOfNewNodesWaitsUntilItHasRoom) {
   ReportDomains("aaaabbbb");
-  SetUserCount(1'000'000);
+  SetUserCount(3'200'000);
   EXPECT_EQ(ReportDomains("aaaabbbbc"), "aaaabbbbb");
   EXPECT_EQ(ReportDomains("aaaabbbbcac"), "aaaabbbbbab");
   EXPECT_EQ(ReportDomains("aaaabbbbcacc"), "aaaabbbbcacc");
@@ -60,7 +60,7 @@ TEST_F(DomainPolicyTest, ThirdDomainOfNewNodesWaitsUntilItHasRoom) {
 
 TEST_F(DomainPolicyTest, RemovalsLetDomainsTakeEffect) {
   ReportDomains("aaaaaaaa");
-  backlog_.user_count = 1'000'000;
+  backlog_.user_count = 3'200'000;
   EXPECT_EQ(ReportDomains("bcaaaaaa"), "aaaaaaaa");
   backlog_.user_count = 1000;
   EXPECT_TRUE(IsPlacementOutdated());
@@ -69,7 +69,7 @@ TEST_F(DomainPolicyTest, RemovalsLetDomainsTakeEffect) {
 
 TEST_F(DomainPolicyTest, RollingChangeSkipsTheStatesWithoutRoom) {
   ReportDomains("01234567");
-  SetUserCount(1'000'000);
+  SetUserCount(3'200'000);
   EXPECT_EQ(ReportDomains("aaa34567"), "aaa34567");
   EXPECT_EQ(ReportDomains("aaaabbb7"), "aaa34567");
   EXPECT_EQ(ReportDomains("aaaabbbb"), "aaaabbbb");

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "engine/shard/size_estimates.h"
 #include "partition/planner.h"
 
 namespace snapknn::coordinator {
@@ -14,7 +13,10 @@ constexpr double kUserBytes = 330;  // A user's fields on the primary and the ba
 }  // namespace
 
 // The sizes are those after a turnover of the items. A new load takes a tenth less.
-RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
+RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head,
+                          std::optional<engine::ListBudgets> budgets) {
+  // Two ID tables, and the bitmaps of 256 snapshots (journal/design/change-record-bitmaps.md).
+  constexpr double kChangeRecordBytes = 96;
   constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
   constexpr double kReverseEntryBytes = 6;
   const pb::SnapshotRecord& totals = head.totals();
@@ -24,24 +26,29 @@ RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head) {
   const double entry_count = (totals.user_count() - head.pending_search_count()) *
                              std::min<double>(GetListLength(config), totals.item_count());
   const double checkpoint_bytes = engine::EstimateCheckpointBytes(config, head);
-  const engine::ListGrowth list_growth = engine::ComputeMaxListGrowth(config);
+  const engine::ListGrowth list_growth =
+      engine::ComputeMaxListGrowth(config, budgets.value_or(engine::GetMinListBudgets(config)));
   return {
       .required_memory = item_count * kShardRowBytes +
                          (item_count + totals.ball_copy_count()) * partition::GetIndexRowBytes(config.space) +
                          totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
       .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
       .checkpoints = checkpoint_bytes,
-      .stored_growth =
-          totals.user_count() * list_growth.stored_bytes + totals.item_count() * sizeof(uint64_t),
-      .spillable_growth = totals.user_count() * list_growth.spillable_bytes,
-      .change_records = totals.user_count() * sizeof(uint64_t) * kReservedChangeRecordCount};
+      .lists = engine::EstimateListBytes(config, head),
+      .compacted_growth = totals.user_count() * list_growth.compacted_bytes,
+      // One round can remove all items.
+      .round_growth = totals.user_count() * list_growth.round_bytes + totals.item_count() * sizeof(uint64_t),
+      .spillable_growth = 2 * totals.user_count() * list_growth.spillable_bytes,
+      .change_records = totals.user_count() * kChangeRecordBytes};
 }
 
 RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count) {
   const double row_bytes = sizeof(float) * config.space.dimension + sizeof(Neighbor) * GetListLength(config);
   return {.required_memory = user_count * kUserBytes / 2,
           .spillable_memory = user_count * row_bytes,
-          .spillable_growth = user_count * engine::ComputeMaxListGrowth(config).spillable_bytes / 2};
+          .spillable_growth =
+              user_count *
+              engine::ComputeMaxListGrowth(config, engine::GetMinListBudgets(config)).spillable_bytes};
 }
 
 // The sizes are the measured means of a primary and a backup (journal/fixes/memory/memory-of-many-shards.md).
@@ -63,7 +70,7 @@ double ComputeRowMemoryLimit(double memory_limit_bytes) {
 // A segment holds deltas of several shards of one primary, so it is deleted only once all of those have new
 // checkpoints. A step has room for the shards of two nodes, because shards move.
 double GetCompactionStepFraction(size_t node_count) {
-  constexpr double kMinFraction = 0.125;
+  constexpr double kMinFraction = 1.0 / 16;
   return std::clamp(2.0 / node_count, kMinFraction, 1.0);
 }
 
@@ -73,8 +80,9 @@ double EstimatePeakScratchBytes(const RowBytes& rows, double usable_memory_bytes
 }
 
 double EstimatePeakSegmentBytes(const RowBytes& rows, size_t node_count) {
-  return (1 + GetCompactionStepFraction(node_count)) * (rows.checkpoints + rows.stored_growth) +
-         kMinGarbageFraction * rows.checkpoints + rows.change_records;
+  return (1 + GetCompactionStepFraction(node_count)) *
+             (rows.checkpoints + rows.compacted_growth + rows.round_growth) +
+         std::max(0.0, rows.GetExcessGarbageBytes()) + rows.change_records;
 }
 
 double EstimatePeakDiskBytes(const RowBytes& rows, double usable_memory_bytes, size_t node_count,

@@ -2,6 +2,9 @@
 // cluster's size. journal/design/limits.md compares the model with real nodes.
 #pragma once
 
+#include <optional>
+
+#include "engine/shard/size_estimates.h"
 #include "protocol/cluster_config.h"
 #include "protocol/metadata.pb.h"
 
@@ -13,25 +16,30 @@ constexpr double kProcessBytes = 32e6;
 constexpr double kUsableDiskFraction = 0.95;
 // Obsolete rows may always amount to this share of the live ones, which bounds the rate of checkpoints.
 constexpr double kMinGarbageFraction = 0.125;
-// The disks keep room for the records of KNN.CHANGES of this many snapshots that change every user.
-constexpr double kReservedChangeRecordCount = 256;
 constexpr double kDiskBlockBytes = 4096;
 
 // The sizes of all rows of a cluster.
 struct RowBytes {
   double GetPeakSpillableBytes() const { return spillable_memory + spillable_growth; }
+  // Obsolete rows share the room of compacted_growth, because a compaction can free them before the lists
+  // need it. Returns the room that they need beyond that, which may be negative.
+  double GetExcessGarbageBytes() const { return kMinGarbageFraction * checkpoints - compacted_growth; }
 
   double required_memory = 0;
   double spillable_memory = 0;
   double checkpoints = 0;  // The size of one copy.
-  // What removals and the rounds of admitted writes can add to `checkpoints` and to `spillable_memory`. They
-  // pass no admission, and no compaction frees these bytes before the next snapshots.
-  double stored_growth = 0;
-  double spillable_growth = 0;
-  double change_records = 0;  // The reserved room for one copy.
+  double lists = 0;        // The part of `checkpoints` that the lists take.
+  // What removals and the rounds of admitted writes can add within the lists' budgets. They pass no
+  // admission.
+  double compacted_growth = 0;  // To `checkpoints`. No compaction frees it before the next snapshots.
+  double round_growth = 0;      // To one copy of the segments, in one round.
+  double spillable_growth = 0;  // To `spillable_memory`.
+  double change_records = 0;    // The reserved room for one copy.
 };
 
-RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head);
+// Without `budgets`, the lists have the smallest ones.
+RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head,
+                          std::optional<engine::ListBudgets> budgets = std::nullopt);
 // Returns the part of those sizes that the backups of the shards take.
 RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count);
 // Returns the required memory of one copy of each of `shard_count` shards, apart from their rows.

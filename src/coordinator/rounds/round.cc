@@ -29,11 +29,17 @@ double CountLostReserves(const pb::Counters& counters, const ClusterConfig& conf
          (GetListLength(config) - config.k + 1);
 }
 
+void SetListBudgets(pb::StepRequest& request, const engine::ListBudgets& budgets) {
+  request.set_entry_budget(budgets.entry_budget);
+  request.set_delta_quota_bytes(budgets.delta_quota_bytes);
+}
+
 }  // namespace
 
 Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase, pb::StepRequest request,
                                       std::optional<std::vector<rpc::NodeId>> nodes) {
   phases_.SetPhase(phase, std::string(kStepWait));
+  SetListBudgets(request, round.budgets);
   StepResult result = co_await steps_.RunStep(std::move(request),
                                               nodes ? *std::move(nodes) : state_.topology->GetLiveNodes());
   AddCounters(round.counters, result.counters);
@@ -43,13 +49,15 @@ Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase, pb::StepRequest
 Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase,
                                       std::map<rpc::NodeId, pb::StepRequest> requests) {
   phases_.SetPhase(phase, std::string(kStepWait));
+  for (auto& [node, request] : requests) SetListBudgets(request, round.budgets);
   StepResult result = co_await steps_.RunStep(std::move(requests));
   AddCounters(round.counters, result.counters);
   co_return result;
 }
 
 Task<RoundRunner::Outcome> RoundRunner::RunRound(uint64_t max_search_count) {
-  Round round{.max_search_count = max_search_count};
+  Round round{.max_search_count = max_search_count,
+              .budgets = capacity_.GrantListBudgets(sequencer_.GetBacklog())};
   co_await ConsumeLog(round);
   co_await ApplyChanges(round);
   co_await PrepareRound(round);
@@ -313,6 +321,7 @@ Task<> RoundRunner::CommitRound(Round& round) {
     head.set_processed_position(round.log.processed_position);
     *head.mutable_record_progress() = round.log.record_progress;
     head.set_pending_search_count(round.counters.pending_search_count());
+    head.set_list_entry_count(round.counters.list_entry_count());
     *head.mutable_list_verification() = round.list_verification;
     AddRecord(*head.mutable_totals(), round.counters.record());
     CopyGauges(*head.mutable_totals(), round.counters.record());

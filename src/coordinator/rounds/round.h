@@ -1,6 +1,7 @@
 // Runs rounds: each one consumes a range of the log, and may publish a snapshot.
 #pragma once
 
+#include "coordinator/capacity/capacity.h"
 #include "coordinator/log/log_range.h"
 #include "coordinator/log/sequencer.h"
 #include "coordinator/log/snapshot_schedule.h"
@@ -13,7 +14,7 @@ class RoundRunner {
  public:
   RoundRunner(Term& term, const ClusterState& state, PhaseTracker& phases, const Membership& membership,
               StepCaller& steps, Sequencer& sequencer, SnapshotSchedule& schedule, Replanner& replanner,
-              segments::SegmentClient& segment_client)
+              segments::SegmentClient& segment_client, Capacity& capacity)
       : term_(term),
         state_(state),
         phases_(phases),
@@ -22,7 +23,8 @@ class RoundRunner {
         sequencer_(sequencer),
         schedule_(schedule),
         replanner_(replanner),
-        segment_client_(segment_client) {}
+        segment_client_(segment_client),
+        capacity_(capacity) {}
 
   struct Outcome {
     uint64_t delta_bytes = 0;
@@ -38,6 +40,7 @@ class RoundRunner {
     LogProgress log;
     std::optional<int64_t> cutoff_time_ms;  // Set if the round reaches the pending cutoff.
     uint64_t max_search_count = 0;
+    engine::ListBudgets budgets{};
     pb::Counters counters;
     RoundSample sample;
     pb::ListVerification list_verification;
@@ -74,6 +77,7 @@ class RoundRunner {
   SnapshotSchedule& schedule_;
   Replanner& replanner_;
   segments::SegmentClient& segment_client_;
+  Capacity& capacity_;
   uint64_t scanned_pairs_per_search_ = 0;  // This is the mean of the last round that searched.
 };
 

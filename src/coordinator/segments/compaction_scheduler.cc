@@ -148,7 +148,9 @@ bool CompactionScheduler::IsEarlyCompactionDue() const {
   const double batch_bytes = GetCompactionStepFraction(state_.topology->GetLiveNodes().size()) *
                              engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head);
   const double delta_bytes = state_.rounds.segment_bytes + state_.delta_runs.segment_bytes;
-  return !gate_.HasRoom(batch_bytes + kDeltaGrowthFraction * delta_bytes);
+  // The rounds of one snapshot follow each other at once, and can take the lists to their budget.
+  const double list_growth = capacity_.EstimateListGrowth(capacity_.EstimateFutureBytes({}));
+  return !gate_.HasRoom(batch_bytes + kDeltaGrowthFraction * delta_bytes + list_growth);
 }
 
 Task<> CompactionScheduler::CompactEarly() {

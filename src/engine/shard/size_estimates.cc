@@ -17,37 +17,55 @@ double CountSearchedUsers(const pb::Head& head) {
   return head.totals().user_count() - head.pending_search_count();
 }
 
+ListPolicy CreateListPolicy(const ClusterConfig& config) { return {config.k, GetListLength(config)}; }
+
 }  // namespace
+
+double EstimateListBytes(const ClusterConfig& config, const pb::Head& head) {
+  return CountSearchedUsers(head) * sizeof(Neighbor) *
+         std::min<double>(GetListLength(config), head.totals().item_count());
+}
 
 double EstimateCheckpointBytes(const ClusterConfig& config, const pb::Head& head) {
   const pb::SnapshotRecord& totals = head.totals();
-  const double list_bytes = sizeof(Neighbor) * std::min<double>(GetListLength(config), totals.item_count());
   return totals.item_count() * (GetVectorBytes(config) + kItemHeaderBytes) +
-         totals.user_count() * (GetVectorBytes(config) + kUserHeaderBytes) +
-         CountSearchedUsers(head) * list_bytes + totals.exclusion_count() * sizeof(uint64_t);
+         totals.user_count() * (GetVectorBytes(config) + kUserHeaderBytes) + EstimateListBytes(config, head) +
+         totals.exclusion_count() * sizeof(uint64_t);
 }
 
-uint32_t GetMinEntryAllowance(const ClusterConfig& config) {
-  constexpr uint32_t kMinReserve = 16;
-  const uint32_t list_length = GetListLength(config);
-  // The second term keeps a large --reserve while a snapshot replaces the first k entries of every list.
-  return std::max(2 * config.k + std::min(list_length, config.k + kMinReserve), list_length + config.k);
+ListBudgets GetMinListBudgets(const ClusterConfig& config) {
+  // With a large k, the searches of all users still take only this many rounds.
+  constexpr uint32_t kMaxSearchRoundCount = 25;
+  const ListPolicy policy = CreateListPolicy(config);
+  return {policy.GetMinEntryBudget(),
+          std::max(kMinDeltaQuotaBytes, policy.GetMaxEditBytes() / kMaxSearchRoundCount)};
+}
+
+ListBudgets GetMaxListBudgets(const ClusterConfig& config) {
+  // Each page of hits can edit a list again, and a search can then replace it.
+  constexpr uint32_t kEditCount = 4;
+  const ListPolicy policy = CreateListPolicy(config);
+  return {2 * policy.k + policy.GetMaxLength() + policy.GetMaxHotLength(),
+          kEditCount * policy.GetMaxEditBytes()};
 }
 
 // journal/fixes/disk/full-disks-stop-snapshots.md derives these bounds.
-ListGrowth ComputeMaxListGrowth(const ClusterConfig& config) {
-  const ListPolicy policy{config.k, GetListLength(config)};
-  const double max_length =
-      policy.GetMaxLength() + (config.hot_item_limit > 0 ? policy.GetMaxHotLength() : 0);
-  // An entry is added once, and removed by its index.
-  constexpr double kEntryBytes = sizeof(Neighbor) + sizeof(uint16_t);
-  const double compacted_bytes =
-      2 * kUserHeaderBytes + 2 * config.k * kEntryBytes + max_length * sizeof(Neighbor);
-  const double round_bytes = 3 * kUserHeaderBytes + (config.k + max_length) * kEntryBytes;
-  // Both readable snapshots and the last committed round may each keep another row than the open round.
-  const double row_bytes = (4 * max_length - policy.target_length) * sizeof(Neighbor);
-  return {.stored_bytes = compacted_bytes + round_bytes - config.k * sizeof(Neighbor),
-          .spillable_bytes = 2 * (row_bytes + round_bytes)};
+ListGrowth ComputeMaxListGrowth(const ClusterConfig& config, const ListBudgets& budgets) {
+  // An edit can replace a row that is larger than the edit, and the hits of a round wait in the row cache.
+  constexpr double kRowBytesPerQuotaByte = 3;
+  const ListPolicy policy = CreateListPolicy(config);
+  const double further_entry_count = static_cast<double>(budgets.entry_budget) - policy.target_length;
+  const double round_bytes = budgets.delta_quota_bytes + kMaxUnmeteredEditBytes;
+  // Each readable snapshot may keep a row of k entries, even if the current list has the same entries.
+  const double row_entry_count = std::max<double>(
+      further_entry_count, 2.0 * policy.k + budgets.entry_budget - policy.GetMinEntryBudget());
+  return {// Two further versions each have a header, and remove at most k stored entries by their indices.
+          .compacted_bytes =
+              further_entry_count * sizeof(Neighbor) + 2 * (kUserHeaderBytes + policy.k * sizeof(uint16_t)),
+          .round_bytes = round_bytes,
+          .shard_round_bytes = static_cast<double>(policy.GetMaxEditBytes()),
+          .spillable_bytes = row_entry_count * sizeof(Neighbor) + round_bytes +
+                             kRowBytesPerQuotaByte * budgets.delta_quota_bytes};
 }
 
 double EstimatePartitionBytes(const ClusterConfig& config, const pb::Head& head, uint32_t region_count) {

@@ -8,19 +8,32 @@ namespace snapknn::engine {
 
 // Estimates the size of one checkpoint of every shard.
 double EstimateCheckpointBytes(const ClusterConfig& config, const pb::Head& head);
+// Returns the part of that which the lists take.
+double EstimateListBytes(const ClusterConfig& config, const pb::Head& head);
 
-// Returns the mean entries per user that every shard may store, over both readable snapshots and the current
-// lists.
-uint32_t GetMinEntryAllowance(const ClusterConfig& config);
 // Every round may write this many bytes of list edits per user of a shard.
 constexpr uint32_t kMinDeltaQuotaBytes = 128;
 
-// The most that the list of one user can add to the bytes of a checkpoint, whatever the items are.
-struct ListGrowth {
-  double stored_bytes;     // In the compacted segments, and in the deltas of one more round.
-  double spillable_bytes;  // In the row caches of the primary and of the backup, during that round.
+// The budgets of ListPolicy for one round. Both are means over the users of a shard.
+struct ListBudgets {
+  uint32_t entry_budget;
+  uint32_t delta_quota_bytes;
+
+  friend bool operator==(const ListBudgets&, const ListBudgets&) = default;
 };
-ListGrowth ComputeMaxListGrowth(const ClusterConfig& config);
+// Returns the budgets that admission reserves for every user.
+ListBudgets GetMinListBudgets(const ClusterConfig& config);
+// Returns budgets that lists of the longest length do not reach, even if a round replaces them all.
+ListBudgets GetMaxListBudgets(const ClusterConfig& config);
+
+// The most that the lists can add to the bytes of a checkpoint within their budgets, whatever the items are.
+struct ListGrowth {
+  double compacted_bytes;    // Per user, in the compacted segments.
+  double round_bytes;        // Per user, in the deltas of one more round.
+  double shard_round_bytes;  // Per shard, in those deltas. It lets every round write one whole list.
+  double spillable_bytes;    // Per user, in the row cache of one copy of a shard, during that round.
+};
+ListGrowth ComputeMaxListGrowth(const ClusterConfig& config, const ListBudgets& budgets);
 
 // Estimates the bytes that build every partition, if each ball crosses all `region_count` regions.
 double EstimatePartitionBytes(const ClusterConfig& config, const pb::Head& head, uint32_t region_count);
