@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string>
 
 namespace snapknn {
 
@@ -24,6 +25,12 @@ struct IndexTuning {
   // The sample of a fit, the codes of an insertion batch and those of the rebalanced subtrees each take at
   // most this much. CreateTuning sets it to a fixed share of the memory limit.
   size_t max_buffer_bytes = size_t{1} << 30;
+  // Each frequent label with this prefix gets its own indexes (index/category_map.h). With 50 languages, that
+  // cuts the joins of users who name theirs to a fraction. It is off by default, since the prefix is the
+  // application's, and searches without such a clause get slower. See journal/design/labels-and-filters.md.
+  std::string category_prefix = {};
+  // A label is frequent once a region's member has received this many of its items.
+  size_t min_category_item_count = 256;
 };
 
 }  // namespace snapknn

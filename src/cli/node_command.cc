@@ -46,6 +46,7 @@ struct NodeFlags {
   bool is_insecure = false;
   std::chrono::milliseconds stop_timeout = 5min;
   double refit_turnover = IndexTuning().max_turnover;
+  std::string category_prefix;
   ClusterConfig config;
 };
 
@@ -71,6 +72,7 @@ node::NodeOptions CreateNodeOptions(const NodeFlags& flags) {
   const std::string peer_address = advertise(flags.peer_address);
   Tuning tuning = CreateTuning(flags.memory_limit_bytes, flags.thread_count);
   tuning.index.max_turnover = flags.refit_turnover;
+  tuning.index.category_prefix = flags.category_prefix;
   return {.name = flags.name.empty() ? peer_address : flags.name,
           .peer_address = peer_address,
           .endpoint = advertise(flags.client_address),
@@ -228,6 +230,8 @@ void AddNodeCommand(CLI::App& app) {
   AddDurationFlag(*command, "--stop-timeout", flags->stop_timeout,
                   "Longest handover of the node's work after SIGTERM; 0: none");
   // Only benchmarks need this flag (docs/benchmarks.md), so the help omits it.
+  command->add_option("--category-prefix", flags->category_prefix,
+                      "Give each frequent label with this prefix, such as lang:, its own indexes");
   command->add_option("--refit-turnover", flags->refit_turnover)->check(CLI::PositiveNumber)->group("");
   AddConfigFlags(*command, flags->config);
   AddSettingsSources(*command);

@@ -10,6 +10,7 @@
 #include "base/thread_pool.h"
 #include "index/ball_index.h"
 #include "index/burst_index.h"
+#include "index/categorized_ball_index.h"
 #include "index/versioned_item_index.h"
 #include "testing/test_vectors.h"
 
@@ -64,7 +65,8 @@ struct Feed {
     for (size_t item = 0; item < item_count; ++item) {
       labels.push_back(CreateTag({label_sets.emplace_back(
           item % 11 == 0 ? Labels()
-                         : Labels{DrawLanguage(), DrawLabel("rating", 2), DrawLabel("creator", 2000)})}));
+                         : Labels{DrawLanguage(), item % 7 == 0 ? DrawLanguage() : "short",
+                                  DrawLabel("rating", 2), DrawLabel("creator", 2000)})}));
     }
     for (size_t user = 0; user < user_count; ++user) {
       const Groups filter = DrawFilter();
@@ -99,6 +101,23 @@ struct Feed {
     for (size_t count = random() % 4 == 0 ? 300 : 0; count > 0; --count)
       filter.front().insert(DrawLabel("creator", 2000));
     return filter;
+  }
+
+  std::vector<ItemQuery> CreateQueries() const {
+    std::vector<ItemQuery> queries;
+    for (size_t user = 0; user < user_ids.size(); ++user)
+      queries.push_back({.vector = &users[user * space.dimension],
+                         .limit = kLimit,
+                         .bound = bounds[user],
+                         .filter = filters[user]});
+    return queries;
+  }
+  Lists GroupSearchHits(const SearchResult& result) const {
+    Lists lists;
+    for (size_t user = 0; user < user_ids.size(); ++user) {
+      if (!result.hits[user].empty()) lists[user_ids[user]] = result.hits[user];
+    }
+    return lists;
   }
 
   ItemSpan GetItems() const { return {item_ids, items, labels}; }
@@ -138,30 +157,16 @@ TEST_P(FilteredJoinTest, SearchesEqualBruteForce) {
   EXPECT_GT(GetProbeCounts()["search_by_labels"], initial_count);
 
   const BurstIndex burst(feed.space, feed.GetItems());
-  std::vector<ItemQuery> queries;
-  for (size_t user = 0; user < feed.user_ids.size(); ++user) {
-    queries.push_back({.vector = &feed.users[user * feed.space.dimension],
-                       .limit = kLimit,
-                       .bound = feed.bounds[user],
-                       .filter = feed.filters[user]});
-  }
-  Lists lists;
-  for (size_t user = 0; const std::vector<Neighbor>& hits : burst.SearchItems(queries).hits) {
-    if (const uint64_t id = feed.user_ids[user++]; !hits.empty()) lists[id] = hits;
-  }
-  EXPECT_EQ(lists, feed.expected);
+  EXPECT_EQ(feed.GroupSearchHits(burst.SearchItems(feed.CreateQueries())), feed.expected);
 }
 
 TEST_P(FilteredJoinTest, MatchesEqualBruteForce) {
   const Feed feed({17, GetParam()}, 2500, 5000);
-  VersionedItemIndex items(feed.space);
-  items.InsertItems(feed.GetItems(), pool_);
   BallIndex balls(feed.space);
   const BallSpan batch = feed.GetBalls();
   for (int pass = 0; pass < 2; ++pass) {
     balls.RemoveBalls(feed.user_ids);
-    balls.AppendBalls({&batch, 1}, pool_,
-                      [&](TagView filter) { return filter.GetHash() % 3 == 0 || items.IsSelective(filter); });
+    balls.AppendBalls({&batch, 1}, pool_, [&](TagView filter) { return filter.GetHash() % 3 == 0; });
     balls.IndexBalls(pool_);
   }
   const auto initial_counts = GetProbeCounts();
@@ -184,6 +189,49 @@ TEST_P(FilteredJoinTest, MatchesEqualBruteForce) {
     EXPECT_TRUE(lists[id] == hits || lists[id] == std::vector{kBurstMarker}) << id;
   for (const auto& [id, hits] : lists)
     EXPECT_TRUE(feed.expected.contains(id) || hits == std::vector{kBurstMarker}) << id;
+}
+
+TEST_P(FilteredJoinTest, CategoriesChangeNoResult) {
+  const Feed feed({17, GetParam()}, 1500, 9000);
+  const IndexTuning tuning{.category_prefix = "lang:", .min_category_item_count = 100};
+  CategorizedItemIndex items(feed.space, row_store::GetUnlimitedRowCache(), tuning);
+  std::vector<NewEntry> entries;
+  for (size_t row = 0; row < feed.item_ids.size(); ++row)
+    entries.push_back(CreateItemEntry(feed.item_ids[row], &feed.items[row * feed.space.dimension],
+                                      ItemVersion::kStaged, feed.labels[row]));
+  // The first items precede most categories, and the last ones are removed and return.
+  items.AppendItems(std::span(entries).first(1000), pool_);
+  items.AppendItems(std::span(entries).subspan(1000), pool_);
+  items.RemoveItems(std::span(feed.item_ids).last(3000));
+  items.AppendItems(std::span(entries).last(3000), pool_);
+  items.IndexItems(pool_);
+  ASSERT_GT(items.GetCategories().GetSize(), 10);
+  EXPECT_EQ(feed.GroupSearchHits(items.SearchCurrent(feed.CreateQueries(), pool_, {})), feed.expected);
+
+  CategorizedBallIndex balls(feed.space, row_store::GetUnlimitedRowCache(), tuning, items);
+  const BallSpan batch = feed.GetBalls();
+  balls.AppendBalls({&batch, 1}, pool_);
+  ASSERT_GT(balls.GetExtraCopyCount(), 0);
+  size_t tested_count = 0;
+  for (ErasePass pass; !pass.is_finished;)
+    pass = balls.RemoveBallsIf([&](uint64_t) { return ++tested_count > 0; }, pool_, pass, 100);
+  EXPECT_EQ(tested_count, feed.user_ids.size());
+  EXPECT_EQ(balls.GetSize() + balls.GetExtraCopyCount(), 0);
+  balls.AppendBalls({&batch, 1}, pool_);
+  balls.IndexBalls(pool_);
+  EXPECT_EQ(balls.GetSize(), feed.user_ids.size());
+  Mutex mutex;
+  Lists lists;
+  const auto handle_hits = [&](std::span<const Hit> hits) {
+    const MutexLock lock(mutex);
+    for (const Hit& hit : hits) lists[hit.user_id].push_back(hit.neighbor);
+  };
+  handle_hits(balls.MatchItems(feed.GetItems(), {kLimit, pool_}, SIZE_MAX, handle_hits).hits);
+  for (auto& [id, hits] : lists) {
+    std::ranges::sort(hits);
+    hits.resize(std::min<size_t>(hits.size(), kLimit));
+  }
+  EXPECT_EQ(lists, feed.expected);
 }
 
 INSTANTIATE_TEST_SUITE_P(Metrics, FilteredJoinTest,

@@ -16,11 +16,11 @@ void LabelPostings::AddRow(uint32_t row, TagView labels) {
         free_lists_.push_back(lists_.GetSize());
         lists_.AppendValue({});
       }
-      lists_[free_lists_.back()] = {value};
+      AppendToList(free_lists_.back(), value);
       value = free_lists_.back();
       free_lists_.pop_back();
     }
-    lists_[value].push_back(row);
+    AppendToList(value, row);
     if (row_count > max_list_size_) FreeList(std::exchange(value, kUnlisted));
   }
 }
@@ -41,7 +41,14 @@ void LabelPostings::RemoveRow(uint32_t row, TagView labels) {
   }
 }
 
+void LabelPostings::AppendToList(uint32_t index, uint32_t row) {
+  list_capacity_ -= lists_[index].capacity();
+  lists_[index].push_back(row);
+  list_capacity_ += lists_[index].capacity();
+}
+
 void LabelPostings::FreeList(uint32_t index) {
+  list_capacity_ -= lists_[index].capacity();
   lists_[index] = std::vector<uint32_t>();
   free_lists_.push_back(index);
 }
@@ -53,8 +60,15 @@ LabelPostings::Posting LabelPostings::GetPosting(uint32_t hash) const {
   return entry == stripe.end() ? Posting() : entry->second;
 }
 
-uint32_t LabelPostings::FindClause(TagView filter, size_t max_count) const {
-  if (filter.GetClauseCount() == 0) return 0;
+size_t LabelPostings::GetBytes() const {
+  size_t byte_count = lists_.GetSize() * sizeof(std::vector<uint32_t>) + list_capacity_ * sizeof(uint32_t);
+  for (const auto& stripe : stripes_)
+    byte_count += stripe.capacity() * (1 + sizeof(uint32_t) + sizeof(Posting));
+  return byte_count;
+}
+
+std::pair<uint32_t, size_t> LabelPostings::FindClause(TagView filter, size_t max_count) const {
+  if (filter.GetClauseCount() == 0) return {0, max_count + 1};
   std::array<size_t, TagView::kMaxClauseCount + 1> row_counts{max_count + 1};
   for (const TagView::Label label : filter.GetLabels()) {
     size_t& row_count = row_counts[label.group];
@@ -62,12 +76,13 @@ uint32_t LabelPostings::FindClause(TagView filter, size_t max_count) const {
     const Posting posting = GetPosting(label.hash);
     row_count += posting.value == kUnlisted ? max_count + 1 : posting.row_count;
   }
-  return std::min_element(row_counts.begin(), row_counts.begin() + filter.GetClauseCount() + 1) -
-         row_counts.begin();
+  const auto* const rarest =
+      std::min_element(row_counts.begin(), row_counts.begin() + filter.GetClauseCount() + 1);
+  return {rarest - row_counts.begin(), *rarest};
 }
 
 std::optional<std::vector<uint32_t>> LabelPostings::FindRows(TagView filter, size_t max_count) const {
-  const uint32_t group = FindClause(filter, max_count);
+  const uint32_t group = FindClause(filter, max_count).first;
   if (group == 0) return std::nullopt;
   std::vector<uint32_t> rows;
   for (const TagView::Label label : filter.GetLabels()) {

@@ -20,8 +20,9 @@ class LabelPostings {
   void AddRow(uint32_t row, TagView labels);
   void RemoveRow(uint32_t row, TagView labels);
 
-  // Returns whether FindRows would return a value.
-  bool IsSelective(TagView filter, size_t max_count) const { return FindClause(filter, max_count) > 0; }
+  size_t GetBytes() const;
+  // Returns a bound on the size of the result of FindRows, which exceeds `max_count` if there is none.
+  size_t CountRows(TagView filter, size_t max_count) const { return FindClause(filter, max_count).second; }
   // Returns the ascending rows of the filter's rarest clause, if its labels list at most `max_count` rows.
   std::optional<std::vector<uint32_t>> FindRows(TagView filter, size_t max_count) const;
 
@@ -36,8 +37,9 @@ class LabelPostings {
 
   static size_t GetStripeIndex(uint32_t hash) { return hash % kStripeCount; }
   Posting GetPosting(uint32_t hash) const;
-  // Returns the group of that clause, or 0.
-  uint32_t FindClause(TagView filter, size_t max_count) const;
+  // Returns the group of that clause, or 0, and the result of CountRows.
+  std::pair<uint32_t, size_t> FindClause(TagView filter, size_t max_count) const;
+  void AppendToList(uint32_t index, uint32_t row);
   void FreeList(uint32_t index);
 
   size_t max_list_size_;
@@ -45,6 +47,7 @@ class LabelPostings {
   std::vector<absl::flat_hash_map<uint32_t, Posting>> stripes_;
   row_store::PagedVector<std::vector<uint32_t>> lists_;
   std::vector<uint32_t> free_lists_;
+  size_t list_capacity_ = 0;  // Of all lists.
 };
 
 }  // namespace snapknn::index

@@ -24,6 +24,16 @@ ViewSet CopyViewBit(ViewSet views, View source, View target) {
 
 }  // namespace
 
+ErasePass ContinueErasePass(ErasePass pass, size_t index_count, size_t max_count,
+                            absl::FunctionRef<ErasePass(ErasePass, size_t)> erase) {
+  while (true) {
+    pass = erase(pass, max_count);
+    if (!pass.is_finished || pass.index + 1 == index_count) return pass;
+    max_count -= pass.cost;
+    pass = {.index = pass.index + 1};
+  }
+}
+
 std::optional<RowTable::EntryIndex> RowTable::FindEntry(uint64_t id, ViewSet views) const {
   return id_table_.GetStripe(id).FindValueIf(
       id, [&](EntryIndex index) { return GetEntry(index).id == id && (GetEntry(index).views & views) != 0; });
@@ -284,7 +294,8 @@ ErasePass RowTable::EraseIdsIf(absl::FunctionRef<bool(uint64_t)> predicate, Eras
   constexpr size_t kTestsPerErasure = 32;
   size_t erased_count = 0;
   EntryIndex& index = pass.next_entry;
-  for (size_t tested_count = 0; erased_count + tested_count / kTestsPerErasure < max_count; ++tested_count) {
+  for (size_t tested_count = 0; (pass.cost = erased_count + tested_count / kTestsPerErasure) < max_count;
+       ++tested_count) {
     CountIterationAndYield();
     if (index == row_entries_.GetSize()) index = kFirstSharedEntry;
     pass.is_finished |= index == kFirstSharedEntry + shared_entries_.GetSize();

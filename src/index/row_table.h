@@ -40,7 +40,13 @@ struct NewEntry {
 struct ErasePass {
   uint32_t next_entry = 0;
   bool is_finished = false;
+  uint32_t index = 0;  // A pass over several indexes is in this one.
+  size_t cost = 0;     // The last call took as long as this many erasures.
 };
+
+// Continues a pass over `index_count` indexes. erase(pass, max_count) continues that of pass.index.
+ErasePass ContinueErasePass(ErasePass pass, size_t index_count, size_t max_count,
+                            absl::FunctionRef<ErasePass(ErasePass, size_t)> erase);
 
 // An entry is one version of an ID. Entries with identical bytes and tags usually share one row, so that a
 // join scores it once. Const methods may run concurrently.

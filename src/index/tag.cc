@@ -12,11 +12,6 @@
 namespace snapknn::index {
 namespace {
 
-// Returns the label whose length byte is at `offset`.
-std::string_view ReadLabel(std::string_view bytes, size_t offset) {
-  return {bytes.data() + offset + 1, static_cast<uint8_t>(bytes[offset])};
-}
-
 // Calls visit(group, offset) for each label, and returns the index of the last group.
 uint32_t VisitEncodedLabels(std::string_view bytes, const auto& visit) {
   constexpr size_t kMaxBytes = 1 << 27;
@@ -107,7 +102,7 @@ class Tag::Pool {
     std::ranges::fill(data->GetSignatures(), 0);
     Label* next_label = data->GetLabels().data();
     VisitEncodedLabels(bytes, [&](uint32_t group, uint32_t offset) {
-      const std::string_view label = ReadLabel(bytes, offset);
+      const std::string_view label = bytes.substr(offset + 1, static_cast<uint8_t>(bytes[offset]));
       const uint64_t hash = XXH3_64bits(label.data(), label.size());
       data->GetSignatures()[group] |= uint64_t{1} << (hash >> 58);
       *next_label++ = {static_cast<uint32_t>(hash), group, offset};
@@ -129,8 +124,7 @@ bool TagView::CompareLabels(TagView labels) const {
   for (const Label label : labels.GetLabels()) {
     own = std::ranges::lower_bound(own, own_labels.end(), label.hash, {}, &Label::hash);
     for (auto other = own; other != own_labels.end() && other->hash == label.hash; ++other) {
-      if (ReadLabel(GetBytes(), other->offset) == ReadLabel(labels.GetBytes(), label.offset))
-        matched_groups |= 1U << other->group;
+      if (GetText(*other) == labels.GetText(label)) matched_groups |= 1U << other->group;
     }
   }
   return matched_groups == (2U << GetClauseCount()) - 2;

@@ -37,6 +37,10 @@ class TagView {
   size_t GetClauseCount() const { return IsEmpty() ? 0 : data_->clause_count; }
   // Returns the labels of all groups, in ascending order of their hashes.
   std::span<const Label> GetLabels() const { return IsEmpty() ? std::span<Label>() : data_->GetLabels(); }
+  std::string_view GetText(Label label) const {
+    const char* length = GetBytes().data() + label.offset;
+    return {length + 1, static_cast<uint8_t>(*length)};
+  }
   // Returns a mask with one bit for each label of an item, which its hash selects.
   uint64_t GetSignature() const { return IsEmpty() ? 0 : data_->GetSignatures()[0]; }
   // Returns such a mask for each clause of a filter.
@@ -124,6 +128,7 @@ inline TagView GetRowTag(std::span<const Tag> tags, size_t row) {
 class TagArray {
  public:
   bool IsUnused() const { return tags_.GetSize() == 0; }
+  uint64_t GetEncodedBytes() const { return encoded_bytes_; }
   TagView GetTag(size_t row) const { return row < tags_.GetSize() ? TagView(tags_[row]) : TagView(); }
   void PrefetchRow(size_t row) const {
     if (row < tags_.GetSize()) __builtin_prefetch(&tags_[row]);
@@ -131,12 +136,14 @@ class TagArray {
 
   void SetTag(size_t row, TagView tag) {
     if (tag == GetTag(row)) return;
+    encoded_bytes_ += tag.GetBytes().size() - GetTag(row).GetBytes().size();
     tags_.GrowToSize(row + 1);
     tags_[row] = Tag(tag);
   }
 
  private:
   row_store::PagedVector<Tag> tags_;
+  uint64_t encoded_bytes_ = 0;
 };
 
 }  // namespace snapknn::index

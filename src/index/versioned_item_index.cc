@@ -1,6 +1,7 @@
 #include "index/versioned_item_index.h"
 
 #include "base/error.h"
+#include "base/scheduling.h"
 
 namespace snapknn::index {
 
@@ -19,6 +20,17 @@ std::vector<float> VersionedItemIndex::ReadVectors(std::span<const uint64_t> ids
 void VersionedItemIndex::RemoveItems(std::span<const uint64_t> ids) {
   table_.RemoveIds(ids, GetViewBit(kCurrentView));
   codes_.ApplyChanges(table_);
+}
+
+void VersionedItemIndex::TakeItems(std::vector<uint64_t>& ids) {
+  std::vector<uint64_t> present_ids;
+  std::erase_if(ids, [&](uint64_t id) {
+    CountIterationAndYield();
+    if (!ContainsItem(id)) return false;
+    present_ids.push_back(id);
+    return true;
+  });
+  RemoveItems(present_ids);
 }
 
 void VersionedItemIndex::CommitRound() {

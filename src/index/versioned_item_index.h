@@ -38,12 +38,7 @@ class VersionedItemIndex {
   std::vector<float> ReadVectors(std::span<const uint64_t> ids) const;
   // Starts to load what ContainsItem needs into the CPU's cache.
   void PrefetchItem(uint64_t id) const { table_.PrefetchId(id); }
-  // Returns whether so few items can pass `filter` that its ball excludes little of the space.
-  bool IsSelective(TagView filter) const {
-    constexpr size_t kItemsPerPassingItem = 4096;
-    return GetSize() >= kItemsPerPassingItem &&
-           table_.GetLabelPostings().IsSelective(filter, GetSize() / kItemsPerPassingItem);
-  }
+  const LabelPostings& GetLabelPostings() const { return table_.GetLabelPostings(); }
   // See CodeIndex::SampleVectors.
   std::vector<float> SampleVectors() const { return codes_.SampleVectors(table_); }
   // SearchPublished is not recorded, so that clients' queries cannot make a fit that slows the rounds.
@@ -51,6 +46,8 @@ class VersionedItemIndex {
 
   // Stages the removal of the IDs that are present.
   void RemoveItems(std::span<const uint64_t> ids);
+  // Also erases those IDs from `ids`.
+  void TakeItems(std::vector<uint64_t>& ids);
   // Stages an insertion. No ID may be present.
   void InsertItems(ItemSpan items, ParallelRunner& runner);
   void CommitRound();

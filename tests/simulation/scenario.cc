@@ -160,6 +160,10 @@ Scenario DrawScenario(Random& random) {
   if (scenario.tuning.searches_per_round < Tuning().searches_per_round && random.DrawBool(0.4))
     scenario.tuning.max_delta_quota_bytes = random.DrawOneOf({48, 96, 300});
   scenario.has_labels = random.DrawBool();
+  if (scenario.has_labels && random.DrawBool()) {
+    scenario.tuning.index.category_prefix = random.DrawOneOf({"lang:", "lang:", "lang:1", "c"});
+    scenario.tuning.index.min_category_item_count = random.DrawOneOf({1, 10});
+  }
   return scenario;
 }
 

@@ -67,6 +67,25 @@ Backlog CountAppliedRows(const ClusterState& state) {
   return applied;
 }
 
+// Adds the labels and filters of further rows, whose writes have `written_bytes` of them, to `totals`. An
+// update stores the row's old ones again, so each row counts at least as the mean.
+void AddFutureLabels(pb::SnapshotRecord& totals, uint64_t item_count, uint64_t user_count,
+                     uint64_t written_bytes) {
+  // Until a round has measured them, they count as distinct, with a few copies each.
+  constexpr double kMemoryPerWrittenByte = 6;
+  const double label_bytes =
+      1.0 * totals.label_bytes() * item_count / std::max<uint64_t>(totals.item_count(), 1);
+  const double filter_bytes =
+      1.0 * totals.filter_bytes() * user_count / std::max<uint64_t>(totals.user_count(), 1);
+  const double memory_per_byte =
+      1.0 * totals.label_memory_bytes() / std::max<uint64_t>(totals.label_bytes() + totals.filter_bytes(), 1);
+  totals.set_label_memory_bytes(
+      totals.label_memory_bytes() +
+      std::max((label_bytes + filter_bytes) * memory_per_byte, written_bytes * kMemoryPerWrittenByte));
+  totals.set_label_bytes(totals.label_bytes() + std::max(label_bytes, written_bytes - filter_bytes));
+  totals.set_filter_bytes(totals.filter_bytes() + filter_bytes);
+}
+
 uint64_t GetMedianLimit(const Capacity::UsagesByName& usages, uint64_t (pb::NodeStatus::*get_limit)() const) {
   std::vector<uint64_t> limits;
   for (const auto& [name, usage] : usages) limits.push_back((usage->*get_limit)());
@@ -355,6 +374,8 @@ RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copie
   const Backlog applied = backlog.entry_count > 0 ? CountAppliedRows(state_) : Backlog();
   const uint64_t user_count = backlog.user_count - std::min(backlog.user_count, applied.user_count);
   const uint64_t item_count = backlog.item_count - std::min(backlog.item_count, applied.item_count);
+  AddFutureLabels(totals, item_count, user_count,
+                  backlog.label_bytes - std::min(backlog.label_bytes, applied.label_bytes));
   totals.set_user_count(totals.user_count() + user_count);
   totals.set_item_count(std::max<uint64_t>(totals.item_count() + item_count, GetListLength(config_)));
   totals.set_exclusion_count(totals.exclusion_count() + backlog.exclusion_count -

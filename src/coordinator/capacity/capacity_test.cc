@@ -127,6 +127,18 @@ TEST_F(CapacityTest, MemoryKeepsRoomForOneLostNode) {
               ThrowsMessage<Error>(HasSubstr("not enough memory:")));
 }
 
+TEST_F(CapacityTest, CountsStoredAndWrittenLabels) {
+  StoreRows(CountItems(0.5));
+  const int64_t disk_headroom_bytes = RecordAndDescribe().disk_headroom_bytes();
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.item_count = 1, .label_bytes = 200 * kMegabyte}); },
+              ThrowsMessage<Error>(HasSubstr("not enough memory:")));
+  state_.head.mutable_totals()->set_label_bytes(100 * kMegabyte);
+  EXPECT_LT(RecordAndDescribe().memory_capacity_used(), 0.6);
+  EXPECT_LT(RecordAndDescribe().disk_headroom_bytes(), disk_headroom_bytes - 300 * kMegabyte);
+  state_.head.mutable_totals()->set_label_memory_bytes(1000 * kMegabyte);
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({}); }, ThrowsMessage<Error>(HasSubstr("not enough memory:")));
+}
+
 TEST_F(CapacityTest, LossOfANodeStopsNoWrites) {
   LoseLastNode();
   StoreRows(CountItems(0.99));

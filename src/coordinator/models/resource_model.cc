@@ -26,13 +26,19 @@ RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head,
   const double entry_count = (totals.user_count() - head.pending_search_count()) *
                              std::min<double>(GetListLength(config), totals.item_count());
   const double checkpoint_bytes = engine::EstimateCheckpointBytes(config, head);
+  // Each row of a shard and of an index has a pointer to its labels or its filter.
+  const double pointer_count =
+      (totals.label_bytes() > 0 ? 2 * item_count : 0) +
+      (totals.filter_bytes() > 0 ? 2 * totals.user_count() + totals.ball_copy_count() : 0);
   const engine::ListGrowth list_growth =
       engine::ComputeMaxListGrowth(config, budgets.value_or(engine::GetMinListBudgets(config)));
   return {
       .required_memory = item_count * kShardRowBytes +
                          (item_count + totals.ball_copy_count()) * partition::GetIndexRowBytes(config.space) +
-                         totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes,
-      .spillable_memory = 2 * checkpoint_bytes + totals.ball_copy_count() * sizeof(float) * dimension,
+                         totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes +
+                         totals.label_memory_bytes() + pointer_count * sizeof(void*),
+      .spillable_memory = 2 * (checkpoint_bytes - totals.label_bytes() - totals.filter_bytes()) +
+                          totals.ball_copy_count() * sizeof(float) * dimension,
       .checkpoints = checkpoint_bytes,
       .lists = engine::EstimateListBytes(config, head),
       .compacted_growth = totals.user_count() * list_growth.compacted_bytes,

@@ -313,6 +313,12 @@ Task<> RoundRunner::StoreChangedUsers(Round& round) {
 Task<> RoundRunner::CommitRound(Round& round) {
   phases_.SetPhase(Phase::kPublish, "the metadata store");
   round.counters.mutable_record()->set_round_count(1);
+  // The nodes still hold the labels and filters of the rows that this snapshot removes.
+  if (pb::SnapshotRecord& record = *round.counters.mutable_record(); round.publishes) {
+    const double live_bytes = record.label_bytes() + record.filter_bytes();
+    record.set_label_memory_bytes(record.label_memory_bytes() * live_bytes /
+                                  std::max<uint64_t>(round.counters.held_label_bytes(), 1));
+  }
   round.counters.mutable_record()->set_region_count(state_.topology->GetPlans().front()->groups_size());
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     pb::Head& head = transaction.head;

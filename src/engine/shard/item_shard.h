@@ -42,6 +42,8 @@ class ItemShard {
   size_t GetRowLimit() const { return items_.GetSize(); }
   // Returns the size of the encoded labels of the live items.
   uint64_t GetLabelBytes() const { return label_bytes_; }
+  // Includes the removed items that still have rows.
+  uint64_t GetHeldLabelBytes() const { return labels_.GetEncodedBytes(); }
   size_t GetHotCount() const { return hot_count_; }
   bool HasUnpublishedItems() const { return !unpublished_rows_.ListSlots(1).empty(); }
 

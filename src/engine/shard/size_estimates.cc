@@ -28,9 +28,15 @@ double EstimateListBytes(const ClusterConfig& config, const pb::Head& head) {
 
 double EstimateCheckpointBytes(const ClusterConfig& config, const pb::Head& head) {
   const pb::SnapshotRecord& totals = head.totals();
+  // Labels and filters have a size or an end offset per row.
+  const auto get_column_bytes = [](uint64_t bytes, uint64_t row_count) {
+    return bytes == 0 ? 0 : bytes + row_count * sizeof(uint32_t);
+  };
   return totals.item_count() * (GetVectorBytes(config) + kItemHeaderBytes) +
          totals.user_count() * (GetVectorBytes(config) + kUserHeaderBytes) + EstimateListBytes(config, head) +
-         totals.exclusion_count() * sizeof(uint64_t);
+         totals.exclusion_count() * sizeof(uint64_t) +
+         get_column_bytes(totals.label_bytes(), totals.item_count()) +
+         get_column_bytes(totals.filter_bytes(), totals.user_count());
 }
 
 ListBudgets GetMinListBudgets(const ClusterConfig& config) {

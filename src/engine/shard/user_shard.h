@@ -117,6 +117,8 @@ class UserShard {
   index::TagView GetFilter(const UserView& user) const { return filters_.GetTag(user.vector_row); }
   // Returns the size of the encoded filters of the present users.
   uint64_t GetFilterBytes() const { return filter_bytes_; }
+  // Includes the older versions.
+  uint64_t GetHeldFilterBytes() const { return filters_.GetEncodedBytes(); }
   // The user must be kReady. This reads no row.
   index::RowChecksum GetBallChecksum(Slot slot) const;
   // Calls visit(index) for each index of `slots` in order, after starting to load the first `list_bytes` of

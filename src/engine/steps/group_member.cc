@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/probe.h"
+#include "partition/planner.h"
 
 namespace snapknn::engine {
 namespace {
@@ -344,7 +345,7 @@ void GroupMember::AnswerQueryPage(StepContext& context, std::span<const RowBatch
   }
   for (const auto& [target, search] : searches) {
     const RegionPartitions& region = regions_.at({target.plan, target.region});
-    const index::VersionedItemIndex& items = region.GetItems();
+    const index::CategorizedItemIndex& items = region.GetItems();
     for (size_t first = 0, count = 0; first < search.queries.size(); first += count) {
       count = context.CountSearchableQueries(std::span(search.queries).subspan(first));
       index::SearchResult result = context.CountPairs(
@@ -371,6 +372,14 @@ uint64_t GroupMember::CountBallsAfter(const PartitionChanges& changes) const {
   return ball_count;
 }
 
+uint64_t GroupMember::GetLabelBytes() const {
+  uint64_t byte_count = hot_items_.GetLabelPostings().GetBytes();
+  for (const auto& [key, region] : regions_)
+    byte_count += region.GetItems().GetLabelBytes() +
+                  region.GetBalls().GetExtraCopyCount() * partition::GetIndexRowBytes(space_);
+  return byte_count;
+}
+
 uint64_t GroupMember::EstimateOwnedItems() const {
   uint64_t item_count = 0;
   for (const auto& [key, region] : regions_) item_count += region.EstimateOwnedItems();
@@ -385,7 +394,7 @@ void GroupMember::CommitRound(PartitionChanges changes, bool publishes, Parallel
   }
   for (BatchPage<ResidentItems>& page : changes.incoming_items) {
     for (const auto& [key, batches] : GroupByRegion(page.TakeBatches())) {
-      index::VersionedItemIndex& items = regions_.at(key).GetItems();
+      index::CategorizedItemIndex& items = regions_.at(key).GetItems();
       AppendMissingItems(items, batches, runner);
       items.IndexItems(runner);
     }
@@ -431,7 +440,7 @@ pb::SearchItemsReply GroupMember::SearchPublishedItems(const pb::SearchItemsRequ
   }
 
   std::vector<std::vector<Neighbor>> results(query_count);
-  const auto search_items = [&](const index::VersionedItemIndex& items) {
+  const auto search_items = [&](const auto& items) {
     const std::vector<std::vector<Neighbor>> hits = items.SearchPublished(queries, runner, stop);
     for (size_t index = 0; index < query_count; ++index) {
       std::vector<Neighbor>& result = results[index];

@@ -51,6 +51,8 @@ class GroupMember {
   void AnswerQueries(StepContext& context) const;
   uint64_t CountBallsAfter(const PartitionChanges& changes) const;
   uint64_t EstimateOwnedItems() const;
+  // Returns the memory of the labels' postings, and of the further copies of balls in categories.
+  uint64_t GetLabelBytes() const;
 
   void CommitRound(PartitionChanges changes, bool publishes, ParallelRunner& runner);
   void AbortRound();

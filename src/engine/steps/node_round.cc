@@ -204,7 +204,8 @@ void NodeRound::PrepareRound(StepContext& context) {
                         context.inbox.TakePages<ResidentItems>(page_bytes)};
   const uint64_t ball_count = member_.CountBallsAfter(partition_changes_);
   context.reply.mutable_counters()->mutable_record()->set_ball_copy_count(ball_count);
-  context.reply.mutable_counters()->mutable_record()->set_label_memory_bytes(index::Tag::GetTotalBytes());
+  context.reply.mutable_counters()->mutable_record()->set_label_memory_bytes(index::Tag::GetTotalBytes() +
+                                                                             member_.GetLabelBytes());
   context.reply.set_partition_row_count(ball_count + member_.EstimateOwnedItems());
 }
 

@@ -43,7 +43,11 @@ class RegionConditioningTest : public testing::Test {
 };
 
 TEST_F(RegionConditioningTest, FirstMatchAfterTheInitialJoinReadsNoVector) {
-  region_.GetItems().InsertItems({ids_, items_}, runner_);
+  std::vector<index::NewEntry> entries;
+  for (const uint64_t id : ids_)
+    entries.push_back(CreateItemEntry(id, &items_[id * kSpace.dimension], index::ItemVersion::kStaged));
+  region_.GetItems().AppendItems(entries, runner_);
+  region_.GetItems().IndexItems(runner_);
   const index::BallSpan balls{ids_, users_, bounds_};
   region_.AppendBalls({&balls, 1}, runner_);
   region_.IndexBalls(runner_);
@@ -62,10 +66,9 @@ TEST_F(RegionConditioningTest, FirstJoinsAfterATransferReadFewVectors) {
   balls.attributes = bounds_;
   region_.InsertPage({&items, 1}, {&balls, 1}, 0, runner_);
   EXPECT_EQ(CountMatchReads(), 0);
-  EXPECT_LT(region_.GetItems()
-                .SearchBalls({ids_, users_, std::vector(kRowCount, kUnbounded)}, {kLimit, runner_})
-                .read_vector_count,
-            kMaxReadCount);
+  std::vector<index::ItemQuery> queries;
+  for (const uint64_t id : ids_) queries.push_back({&users_[id * kSpace.dimension], kLimit});
+  EXPECT_LT(region_.GetItems().SearchCurrent(queries, runner_, {}).read_vector_count, kMaxReadCount);
 }
 
 }  // namespace

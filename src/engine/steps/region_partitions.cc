@@ -23,8 +23,9 @@ std::vector<std::vector<uint32_t>> FindMissingRows(std::span<const RowBatch<Attr
 
 }  // namespace
 
-size_t AppendMissingItems(index::VersionedItemIndex& items,
-                          std::span<const RowBatch<index::ItemVersion>> batches, ParallelRunner& runner) {
+template <typename ItemIndex>
+size_t AppendMissingItems(ItemIndex& items, std::span<const RowBatch<index::ItemVersion>> batches,
+                          ParallelRunner& runner) {
   const auto missing_rows = FindMissingRows(batches, runner, [&](const auto& batch, uint32_t row) {
     return items.ContainsVersion(batch.ids[row], batch.attributes[row]);
   });
@@ -37,6 +38,11 @@ size_t AppendMissingItems(index::VersionedItemIndex& items,
   if (!entries.empty()) items.AppendItems(entries, runner);
   return entries.size();
 }
+
+template size_t AppendMissingItems(index::VersionedItemIndex&, std::span<const RowBatch<index::ItemVersion>>,
+                                   ParallelRunner&);
+template size_t AppendMissingItems(index::CategorizedItemIndex&,
+                                   std::span<const RowBatch<index::ItemVersion>>, ParallelRunner&);
 
 void RegionPartitions::SetRoles(std::span<const Role> roles) {
   std::vector<bool> has_outdated_balls(partitions_.size());
@@ -123,13 +129,12 @@ void RegionPartitions::AppendBalls(std::span<const index::BallSpan> batches, Par
   for (const index::BallSpan& batch : batches) {
     for (const uint64_t id : batch.ids) ++partitions_[GetShard(id)].ball_count;
   }
-  balls_.AppendBalls(batches, runner, [&](index::TagView filter) { return items_.IsSelective(filter); });
+  balls_.AppendBalls(batches, runner);
 }
 
 void RegionPartitions::IndexBalls(ParallelRunner& runner) {
   // The balls of an initial join are fitted before any item is matched.
-  if (balls_.GetSize() > 0 && balls_.GetJoinHistory().NeedsQueries())
-    balls_.GetJoinHistory().RecordQueries(items_.SampleVectors());
+  if (balls_.GetSize() > 0 && balls_.NeedsQueries()) balls_.RecordQueries(items_.SampleVectors());
   balls_.IndexBalls(runner);
 }
 
@@ -137,8 +142,8 @@ void RegionPartitions::InsertPage(std::span<const RowBatch<index::ItemVersion>> 
                                   std::span<const RowBatch<Neighbor>> balls, double upcoming_ratio,
                                   ParallelRunner& runner) {
   // Each index is fitted before its first join, and the rows of the other resemble its queries.
-  for (const auto& batch : items) balls_.GetJoinHistory().RecordQueries(batch.vectors);
-  for (const auto& batch : balls) items_.GetJoinHistory().RecordQueries(batch.vectors);
+  for (const auto& batch : items) balls_.RecordQueries(batch.vectors);
+  for (const auto& batch : balls) items_.RecordQueries(batch.vectors);
   const auto insert_items = [&] {
     items_.IndexPage(upcoming_ratio * AppendMissingItems(items_, items, runner), runner);
   };

@@ -5,7 +5,7 @@
 #include "base/hash.h"
 #include "engine/rows/row_batch.h"
 #include "engine/rows/row_digest.h"
-#include "index/ball_index.h"
+#include "index/categorized_ball_index.h"
 
 namespace snapknn::engine {
 
@@ -19,13 +19,15 @@ class RegionPartitions {
   enum class Role : uint8_t { kNone, kIncoming, kOwner };
 
   RegionPartitions(Space space, uint32_t shard_count, row_store::RowCache& cache, const IndexTuning& tuning)
-      : items_(space, cache, kernel::GetDefaultFilterKernel(), tuning),
-        balls_(space, cache, kernel::GetDefaultFilterKernel(), tuning),
-        partitions_(shard_count) {}
+      : items_(space, cache, tuning), balls_(space, cache, tuning, items_), partitions_(shard_count) {}
 
-  index::VersionedItemIndex& GetItems() { return items_; }
-  const index::VersionedItemIndex& GetItems() const { return items_; }
-  const index::BallIndex& GetBalls() const { return balls_; }
+  // balls_ refers to items_.
+  RegionPartitions(const RegionPartitions&) = delete;
+  RegionPartitions& operator=(const RegionPartitions&) = delete;
+
+  index::CategorizedItemIndex& GetItems() { return items_; }
+  const index::CategorizedItemIndex& GetItems() const { return items_; }
+  const index::CategorizedBallIndex& GetBalls() const { return balls_; }
 
   // Sets this member's role for the partition of each shard.
   void SetRoles(std::span<const Role> roles);
@@ -78,8 +80,8 @@ class RegionPartitions {
   index::ErasePass RemoveBallsIf(absl::FunctionRef<bool(uint32_t shard)> predicate, index::ErasePass pass,
                                  size_t max_count, ParallelRunner& runner);
 
-  index::VersionedItemIndex items_;
-  index::BallIndex balls_;
+  index::CategorizedItemIndex items_;
+  index::CategorizedBallIndex balls_;
   std::vector<Partition> partitions_;  // The index is the shard.
   // These passes drop the stale rows.
   index::ErasePass item_pass_;
@@ -87,7 +89,8 @@ class RegionPartitions {
 };
 
 // Appends the versions of `batches` that `items` lacks, and returns their number.
-size_t AppendMissingItems(index::VersionedItemIndex& items,
-                          std::span<const RowBatch<index::ItemVersion>> batches, ParallelRunner& runner);
+template <typename ItemIndex>
+size_t AppendMissingItems(ItemIndex& items, std::span<const RowBatch<index::ItemVersion>> batches,
+                          ParallelRunner& runner);
 
 }  // namespace snapknn::engine

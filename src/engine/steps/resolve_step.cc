@@ -310,8 +310,9 @@ void CountChanges(StepContext& context, const Shard& shard, const ShardChanges& 
   const ItemShard& items = *shard.items;
   uint64_t removed_hot_count = 0;
   uint64_t removed_published_count = 0;
-  uint64_t label_bytes = items.GetLabelBytes();
-  for (const index::Tag& labels : changes.items.inserted.tags) label_bytes += labels.GetBytes().size();
+  uint64_t new_label_bytes = 0;
+  for (const index::Tag& labels : changes.items.inserted.tags) new_label_bytes += labels.GetBytes().size();
+  uint64_t label_bytes = items.GetLabelBytes() + new_label_bytes;
   for (const uint64_t id : changes.items.removed_ids) {
     const row_store::RowId row = *items.FindLiveRow(id);
     label_bytes -= items.GetLabels(row).GetBytes().size();
@@ -336,6 +337,8 @@ void CountChanges(StepContext& context, const Shard& shard, const ShardChanges& 
   record.set_removed_item_count(removed_published_count);
   // Removing an unpublished item cancels an insertion of an earlier round.
   record.set_inserted_item_count(growth + removed_published_count);
+  counters.set_held_label_bytes(items.GetHeldLabelBytes() + new_label_bytes +
+                                shard.users->GetHeldFilterBytes());
   counters.set_new_item_count(changes.items.inserted.GetSize());
   counters.set_item_change_count(changes.items.inserted.GetSize() + changes.items.removed_ids.size());
   context.AddCounters(counters);
