@@ -49,6 +49,28 @@ void AddQuotingFlag(CLI::App& command, formats::TableOptions& options) {
       ->group("Tables");
 }
 
+void AddLabelFlags(CLI::App& command, transfer::ImportInput& input) {
+  const auto add_flags = [&](const char* rows_flag, transfer::InputFiles& files, const char* file_flag,
+                             const char* column_flag, std::string_view values) {
+    CLI::Option* const file =
+        command
+            .add_option(file_flag, files.labels,
+                        fmt::format("One file per array of {}, with {} as one line of JSON per row",
+                                    rows_flag, values))
+            ->type_name("PATH")
+            ->needs(rows_flag);
+    command
+        .add_option(column_flag, files.label_column, fmt::format("The column of {} (default: none)", values))
+        ->type_name("NAME")
+        ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; })
+        ->group("Tables")
+        ->needs(rows_flag)
+        ->excludes(file);
+  };
+  add_flags("--items", input.items, "--item-labels", "--labels-column", "the items' labels");
+  add_flags("--users", input.users, "--user-filters", "--filter-column", "the users' filters");
+}
+
 // Returns a function that completes `input` after the command line is parsed.
 std::function<void()> AddInputFlags(CLI::App& command, transfer::ImportInput& input) {
   const auto add_files = [&](const char* flag, std::vector<std::filesystem::path>& paths,
@@ -101,6 +123,7 @@ std::function<void()> AddInputFlags(CLI::App& command, transfer::ImportInput& in
       .add_flag("!--no-header", input.table.has_header,
                 "CSV files have no header, and the column flags take positions (default: ID 1, vector 2)")
       ->group("Tables");
+  AddLabelFlags(command, input);
   AddQuotingFlag(command, input.table);
   AddSignedIdsFlag(command, input.table.has_signed_ids);
   command.add_flag("--last-file-wins", input.may_files_conflict,
@@ -113,28 +136,6 @@ std::function<void()> AddInputFlags(CLI::App& command, transfer::ImportInput& in
     if (!*id_column) input.table.id_column = "1";
     if (!*vector_column) input.table.vector_column = "2";
   };
-}
-
-void AddLabelFlags(CLI::App& command, transfer::ImportInput& input) {
-  const auto add_flags = [&](const char* rows_flag, transfer::InputFiles& files, const char* file_flag,
-                             const char* column_flag, std::string_view values) {
-    CLI::Option* const file =
-        command
-            .add_option(file_flag, files.labels,
-                        fmt::format("One file per array of {}, with {} as one line of JSON per row",
-                                    rows_flag, values))
-            ->type_name("PATH")
-            ->needs(rows_flag);
-    command
-        .add_option(column_flag, files.label_column, fmt::format("The column of {} (default: none)", values))
-        ->type_name("NAME")
-        ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; })
-        ->group("Tables")
-        ->needs(rows_flag)
-        ->excludes(file);
-  };
-  add_flags("--items", input.items, "--item-labels", "--labels-column", "the items' labels");
-  add_flags("--users", input.users, "--user-filters", "--filter-column", "the users' filters");
 }
 
 void AddCacheSizeFlag(CLI::App& command, size_t& cache_bytes) {
@@ -165,7 +166,6 @@ void AddImportCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "import", "Load users and items from Parquet, CSV, JSON, .npy, .fvecs or .fbin files");
   const auto complete_input = AddInputFlags(command, options->input);
-  AddLabelFlags(command, options->input);
   command.add_flag("--replace", options->may_replace_rows,
                    "Let row indices overwrite the IDs of a cluster that already has such rows");
   AddCacheSizeFlag(command, options->cache_bytes);

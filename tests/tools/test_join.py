@@ -8,6 +8,9 @@ import pytest
 
 import snapknn
 from tests.support.cluster import run_snapknn
+from tests.support.labels import LabelSource
+from tests.support.oracle import Oracle
+from tests.support.write import Write
 from tests.tools.rows import assert_exact_lists, format_json_lines, generate_vectors, run_command, save_array
 
 LIST_FILES = ("user_ids", "list_lengths", "neighbor_ids", "neighbor_scores")
@@ -52,6 +55,26 @@ def test_files_equal_the_export_of_a_cluster(start_cluster, tmp_path, metric):
         assert actual.tobytes() == expected.tobytes()
     manifest = json.loads((tmp_path / "join/manifest.json").read_text())
     assert (manifest["user_count"], manifest["item_count"]) == (300, 2700)
+
+
+def test_lists_follow_labels_and_filters(tmp_path):
+    source = LabelSource(np.random.default_rng(0))
+    users, filters = np.tile(generate_vectors(100), (2, 1)), source.draw_filters(200)
+    items, labels = np.tile(generate_vectors(3000, seed=1), (2, 1)), source.draw_labels(6000)
+    flags = save_input(tmp_path, users, items)
+    for name, rows in ("item-labels", labels), ("user-filters", filters):
+        (tmp_path / name).write_text("".join(json.dumps(row) + "\n" for row in rows) + "\n")
+        flags += [f"--{name}", tmp_path / name]
+    run_snapknn("join", *flags, "--directory", tmp_path / "join", "--k=9")
+    oracle = Oracle(8, 9, "l2")
+    oracle.apply_write(Write(range(6000), items, labels=labels))
+    oracle.apply_write(
+        Write(user_ids=range(200), user_vectors=users, filtered_user_ids=range(200), filters=filters)
+    )
+    oracle.take_snapshot(0)
+    expected_lists = oracle.compute_lists((1, user_id) for user_id in range(200))
+    for user_id, length, item_ids, _ in zip(*load_lists(tmp_path / "join"), strict=True):
+        assert item_ids[:length].tolist() == expected_lists[1, int(user_id)].ids.tolist()
 
 
 @pytest.mark.parametrize(("user_count", "item_count"), [(50_000, 300), (5, 3), (5, 0), (0, 5)])

@@ -30,6 +30,7 @@ constexpr size_t kMinEntriesPerUser = 32;
 struct VectorRows {
   std::vector<uint64_t> ids;
   std::vector<float> vectors;
+  std::vector<index::Tag> tags;  // It is empty, or has the labels or the filter of each row.
 };
 
 // Omits the items that have expired, as a snapshot does.
@@ -44,6 +45,7 @@ VectorRows DecodeLiveRows(const ImportPlan& plan, const PlannedBatch& batch,
     const int64_t time_ms = rows.expire_times.empty() ? kNeverExpires : rows.expire_times[row];
     if (batch.is_superseded[row] || plan.IsExpired(time_ms)) continue;
     live_rows.ids.push_back(rows.ids[row]);
+    if (!rows.labels.empty()) live_rows.tags.emplace_back(rows.GetLabels().GetRow(row));
     const std::span vector = std::span(rows.vectors).subspan(row * dimension, dimension);
     live_rows.vectors.insert(live_rows.vectors.end(), vector.begin(), vector.end());
   }
@@ -86,8 +88,9 @@ void LoadItems(const ImportPlan& plan, index::VersionedItemIndex& items, Paralle
     std::vector<index::NewEntry> entries;
     for (const VectorRows& rows : group) {
       for (size_t row = 0; row < rows.ids.size(); ++row) {
-        entries.push_back(index::CreateItemEntry(
-            rows.ids[row], &rows.vectors[row * plan.rules.space.dimension], index::ItemVersion::kPublished));
+        entries.push_back(
+            index::CreateItemEntry(rows.ids[row], &rows.vectors[row * plan.rules.space.dimension],
+                                   index::ItemVersion::kPublished, index::GetRowTag(rows.tags, row)));
       }
     }
     items.AppendItems(entries, runner);
@@ -129,7 +132,9 @@ void SearchUsers(const ImportPlan& plan, const index::VersionedItemIndex& items,
     for (const VectorRows& rows : group) {
       user_ids.insert(user_ids.end(), rows.ids.begin(), rows.ids.end());
       for (size_t row = 0; row < rows.ids.size(); ++row)
-        queries.push_back({&rows.vectors[row * space.dimension], k});
+        queries.push_back({.vector = &rows.vectors[row * space.dimension],
+                           .limit = k,
+                           .filter = index::GetRowTag(rows.tags, row)});
     }
     NeighborLists lists = items.SearchCurrent(queries, runner, /*stop=*/{}).hits;
     if (pending_write.valid()) pending_write.get();
