@@ -22,10 +22,11 @@ from snapknn.errors import InvalidError, UnavailableError, UnknownOutcomeError
 from snapknn.ids import Id, IdFormat
 from snapknn.labels import Filter, FilterRows, LabelRows, convert_filter
 from snapknn.results import Changes, NeighborBatch, Neighbors, SnapshotRecord, StoredItem
-from snapknn.routing import split_endpoint
+from snapknn.routing import expand_endpoint, split_endpoint
 from snapknn.threads import STATE_LOCK, map_concurrently
 from snapknn.writes import Section, SectionFactory, Source
 
+_MAX_HISTORY_COUNT = 100
 _MAX_REQUEST_BYTES = 64 << 20
 # With k = 256 and scores, the reply for this many users is still below the limit of 16 MiB.
 _LOOKUP_USER_COUNT = 4000
@@ -52,7 +53,8 @@ class Client:
     A pickled client holds its arguments, `min_snapshot` and `cluster_id`, and reconnects when it is loaded.
 
     Args:
-        endpoints: HOST:PORT of one or more nodes, as a sequence or separated by commas.
+        endpoints: HOST:PORT of one or more nodes, as a sequence or separated by commas, or the directory
+            of a local cluster.
         password: By default $SNAPKNN_PASSWORD. A byte order mark and surrounding whitespace are ignored.
         use_tls: Verifies the nodes against the system's certificate authorities.
         tls_ca_file: Verifies the nodes against this certificate authority only. Implies `use_tls`. If neither
@@ -73,7 +75,7 @@ class Client:
 
     def __init__(
         self,
-        endpoints: str | Sequence[str],
+        endpoints: str | os.PathLike[str] | Sequence[str],
         *,
         password: str | None = None,
         use_tls: bool | None = None,
@@ -86,9 +88,13 @@ class Client:
         cluster_id: str | None = None,
         signed_ids: bool = False,
     ) -> None:
-        if isinstance(endpoints, str):
+        if isinstance(endpoints, os.PathLike):
+            endpoints = [os.fspath(endpoints)]
+        elif isinstance(endpoints, str):
             endpoints = endpoints.split(",")
-        self.endpoints = tuple(str(endpoint).strip() for endpoint in endpoints)
+        self.endpoints = tuple(
+            endpoint for value in endpoints for endpoint in expand_endpoint(str(value).strip())
+        )
         for endpoint in self.endpoints or [""]:
             split_endpoint(endpoint)
         self._pickled_options = {
@@ -472,6 +478,22 @@ class Client:
         """Returns the filter with its labels in sorted order, {} for a user without one, or None."""
         record = self._inspect_row("KNN.USER", self._id_format.convert_to_unsigned(user_id, "user_id"))
         return None if record is None else dict(json.loads(record.get("filter", "{}")))
+
+    def get_history(self, count: int = 20, *, only_late: bool = False) -> list[dict[str, Any]]:
+        """Returns the newest `count` snapshots as `snapknn history --json` lists them, oldest first."""
+        entries: list[dict[str, Any]] = []
+        while True:
+            page_size = min(int(count) - len(entries), _MAX_HISTORY_COUNT)
+            options: list[Argument] = ["COUNT", page_size, *(["LATE"] if only_late else [])]
+            if entries:
+                options += ["BEFORE", entries[0]["record"]["snapshot"]]
+            page = json.loads(self._run_command("KNN.HISTORY", *options))["snapshots"]
+            entries[:0] = page
+            if len(page) < page_size or len(entries) == int(count):
+                break
+        if entries:
+            self._observe_snapshot(entries[-1]["record"]["snapshot"])
+        return entries
 
     def get_status(self) -> dict[str, Any]:
         """Returns what `snapknn status --json` prints."""
