@@ -1,5 +1,6 @@
-"""Times each way to load items, and a backup, with and without labels. Needs pyarrow and psutil.
+"""Times each way to load items, and a backup, with and without labels. Needs psutil and pyarrow.
 
+The first python3 on PATH needs pyarrow too.
 Every measurement has a new cluster of one node, and ends once a snapshot shows the rows.
 """
 
@@ -77,7 +78,9 @@ class Input:
 
 def run_tool(node: dict[str, Any], *arguments: object) -> None:
     command = [BINARY, *map(str, arguments), "--endpoint", node["endpoint"]]
-    subprocess.run(command, check=True, capture_output=True)
+    result = subprocess.run(command, check=False, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise RuntimeError(result.stderr)
 
 
 def write_with_resp(rows: Input, node: dict[str, Any]) -> None:
