@@ -156,6 +156,11 @@ std::optional<row_store::RowReference> PatchStore::ReadRowIfResident(row_store::
   return GetRowStore(row).ReadRowIfResident(row.id);
 }
 
+void PatchStore::PrefetchRow(row_store::RowId id) const {
+  const SizedRow row = DecodePatchId(id);
+  GetRowStore(row).PrefetchRow(row.id);
+}
+
 void PatchStore::PrefetchSpilledRows(std::span<const row_store::RowId> ids) const {
   std::vector<SizedRow> small_rows;
   std::vector<SizedRow> large_rows;

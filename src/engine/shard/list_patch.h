@@ -58,6 +58,8 @@ class PatchStore {
   void FreeRow(row_store::RowId id);
   row_store::RowReference ReadRow(row_store::RowId id) const;
   std::optional<row_store::RowReference> ReadRowIfResident(row_store::RowId id) const;
+  // Starts to load a resident patch into the CPU's cache.
+  void PrefetchRow(row_store::RowId id) const;
   // Starts the disk reads of the spilled ones among `ids`, which may include kNoRow.
   void PrefetchSpilledRows(std::span<const row_store::RowId> ids) const;
 

@@ -264,8 +264,10 @@ inline void UserShard::PrefetchAhead(std::span<const Slot> slots, size_t index, 
   constexpr size_t kPrefetchDistance = 4;
   CountIterationAndYield();
   __builtin_prefetch(&users_[slots[std::min(index + 2 * kPrefetchDistance, slots.size() - 1)]]);
-  const SizedRow row = users_[slots[std::min(index + kPrefetchDistance, slots.size() - 1)]].list_row;
-  if (row.IsAllocated()) lists_.GetStore(row).PrefetchRow(row.id, 0, list_bytes);
+  const User& user = users_[slots[std::min(index + kPrefetchDistance, slots.size() - 1)]];
+  if (user.list_row.IsAllocated())
+    lists_.GetStore(user.list_row).PrefetchRow(user.list_row.id, 0, list_bytes);
+  if (user.HasPatch()) patches_.PrefetchRow(user.patch_row);
 }
 
 }  // namespace snapknn::engine
