@@ -11,6 +11,7 @@ namespace {
 // What the stages of one count share.
 struct BallCount {
   bool IsItemInBall(uint32_t item, RowId ball) const {
+    if (!table.GetTags().GetTag(ball).AcceptsLabels(GetRowTag(items.labels, item))) return false;
     const row_store::RowReference row = table.GetStore().ReadRow(ball);
     const double distance = ComputeDistance(space, GetStoredVector(row.GetData()), GetItemVector(item));
     return Neighbor{distance, items.ids[item]} <= GetStoredBound(space, row.GetData());
@@ -32,9 +33,9 @@ class BallCounter : public CandidateSink {
       : count_(count), item_indices_(item_indices), queries_(queries), balls_(balls) {}
 
   std::optional<TagTester> CreateTagTester() const override {
-    if (table_.GetTags().IsUnused()) return std::nullopt;
-    return TagTester(table_.GetTags(), RowKind::kUser,
-                     [this](uint32_t item) { return GetRowTag(items_.labels, item); });
+    if (count_.table.GetTags().IsUnused()) return std::nullopt;
+    return TagTester(count_.table.GetTags(), RowKind::kUser,
+                     [this](uint32_t query) { return GetRowTag(count_.items.labels, item_indices_[query]); });
   }
 
   void AddCandidates(const CodeBlock& block, std::span<const CandidatePair> pairs) override {
@@ -94,12 +95,14 @@ bool IsItemInBallSet(const BallCount& count, uint32_t item, std::span<const std:
 // a few probes find those balls, and the other items try them first.
 std::vector<uint32_t> CountContainingBalls(const RowTable& table, const CodeIndex& codes, ItemSpan items,
                                            uint32_t max_count) {
-  constexpr uint32_t kProbeCount = 32;
-  // Fewer items share too little of a scan's fixed cost to pay for a second scan.
-  constexpr uint32_t kMinProbeStride = 8;
+  constexpr uint32_t kMaxProbeCount = 32;
+  constexpr uint32_t kMinProbeStride = 16;
+  // Fewer items do not pay for the fixed cost of a second scan.
+  constexpr uint32_t kMinItemCount = 64;
   const uint32_t item_count = items.ids.size();
   BallCount count{table, codes.GetSpace(), items, max_count, std::vector<uint32_t>(item_count)};
-  const uint32_t stride = item_count / kProbeCount < kMinProbeStride ? 1 : item_count / kProbeCount;
+  const uint32_t stride =
+      item_count < kMinItemCount ? 1 : std::max(kMinProbeStride, item_count / kMaxProbeCount);
   std::vector<uint32_t> probes;
   for (uint32_t item = 0; item < item_count; item += stride) probes.push_back(item);
   std::vector<std::vector<RowId>> ball_sets(stride == 1 ? 0 : probes.size());
