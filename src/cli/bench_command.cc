@@ -37,7 +37,6 @@ struct BenchFlags {
   std::filesystem::path vector_directory;
   std::vector<std::filesystem::path> sample_files;
   std::string loaded_rows;
-  benchmarking::LoadPart load_part;
   EstimateFlags estimate;
 };
 
@@ -152,13 +151,17 @@ void AddLargeRunFlags(CLI::App& group, BenchFlags& flags) {
   CLI::Option* const load_only =
       group.add_option("--load-only", flags.loaded_rows, "Only write one part of the items or of the users")
           ->check(CLI::IsMember({"items", "users"}));
-  AddRangeFlag(group, "--parts", flags.load_part.count, 1U, 100'000U, "The number of parts")
-      ->needs(load_only);
-  group.add_option("--part", flags.load_part.index, "The index of the part, from 0")->needs(load_only);
+  CLI::Option* const lookups_only = AddDurationFlag(group, "--lookups-only", flags.options.lookup_duration,
+                                                    "Only send one part of the lookups, for this long")
+                                        ->excludes(load_only);
+  AddRangeFlag(group, "--parts", flags.options.part.count, 1U, 100'000U,
+               "The number of parts of the load with --load-only, and otherwise of the lookups");
+  group.add_option("--part", flags.options.part.index, "The index of the part, from 0");
   CLI::Option* const resume = group
                                   .add_flag("--resume", flags.options.resumes,
                                             "Run on a cluster that bench has loaded with the same flags")
-                                  ->excludes(load_only);
+                                  ->excludes(load_only)
+                                  ->excludes(lookups_only);
   group
       .add_option("--resume-after", flags.options.earlier_scenarios,
                   "The scenarios that have run there, in whole or in part")
@@ -211,10 +214,10 @@ void RunBench(BenchFlags& flags) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("bench"));
   spdlog::set_pattern("%T %v");
   if (!flags.sample_files.empty()) return VerifySampleFiles(flags);
+  workload::CheckOptionRange("--part", flags.options.part.index, 0, flags.options.part.count - 1);
   if (!flags.loaded_rows.empty()) {
-    workload::CheckOptionRange("--part", flags.load_part.index, 0, flags.load_part.count - 1);
-    flags.load_part.has_users = flags.loaded_rows == "users";
-    flags.options.load_part = flags.load_part;
+    flags.options.loaded_rows =
+        flags.loaded_rows == "users" ? benchmarking::RowKind::kUsers : benchmarking::RowKind::kItems;
   }
   if (!flags.options.items_file.empty()) {
     flags.config.space.dimension = formats::ArrayFile(flags.options.items_file).GetColumnCount();
@@ -272,6 +275,8 @@ void AddBenchCommand(CLI::App& app) {
   command.callback([flags, &command] {
     if (flags->estimate.is_requested && command.count("--scaled") + command.count("--slice") == 0)
       flags->options.scale = 1;
+    if (command.count("--lookups-only") > 0 && flags->options.lookup_duration.count() <= 0)
+      throw Error(ErrorCode::kInvalid, "--lookups-only must be a positive duration");
     RunBench(*flags);
   });
 }

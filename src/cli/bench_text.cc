@@ -41,6 +41,7 @@ std::string FormatSection(std::string_view title, const json::value& figures) {
 }  // namespace
 
 std::string FormatBenchReport(const json::object& report) {
+  if (report.contains("lookups")) return FormatSection("lookups", report.at("lookups"));
   std::string text =
       FormatSection("settings", report.at("settings")) + FormatSection("load", report.at("load"));
   for (const json::value& scenario : report.at("scenarios").as_array()) {

@@ -1,6 +1,10 @@
 """`snapknn bench` runs its storms on small clusters. A run fails unless its sampled lists are exact."""
 
 import json
+import re
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -92,7 +96,12 @@ def test_load_in_parts_then_resume_and_verify_later(cluster, tmp_path):
     command = ("bench", "--endpoint", cluster.endpoints[0], "--keep-roles", *SIZE_FLAGS)
     for rows, part in [("items", 0), ("items", 1), ("users", 1), ("users", 0)]:
         run_snapknn(*command, "--load-only", rows, "--part", part, "--parts", 2)
-    run_snapknn(*command, "--resume", "--scenario", "viral")
+    lookup_flags = ("--json", "--lookup-rate", 4000, "--parts", 4)
+    report = json.loads(run_snapknn(*command, "--resume", "--scenario", "viral", *lookup_flags).stdout)
+    assert report["settings"]["lookup_rate"] == 1000
+    report = json.loads(run_snapknn(*command, "--lookups-only", "1s", "--part", 3, *lookup_flags).stdout)
+    assert report["lookups"]["lookup_count"] > 0
+    assert "positive" in run_snapknn(*command, "--lookups-only", 0, check=False).stderr
     # The scenario "edge" stands for one that was interrupted before its first write.
     run_snapknn(
         *command, "--resume", "--resume-after", "viral,edge", "--record-samples", tmp_path / "samples"
@@ -108,6 +117,22 @@ def test_load_in_parts_then_resume_and_verify_later(cluster, tmp_path):
     result = run_snapknn("bench", "--verify-samples", *paths, check=False)
     assert result.returncode != 0
     assert f"user {sample['users'][7]['id']}" in result.stderr
+
+
+def test_status_recording_reports_the_periods_of_a_run(cluster, tmp_path):
+    script = (sys.executable, Path(__file__).parents[2] / "bench/record_status.py")
+    endpoints = [node["http_endpoint"] for node in cluster.connect().get_status()["nodes"]]
+    flags = ("--period", "0.05", "--endpoints", *endpoints)
+    path = tmp_path / "status.gz"
+    with subprocess.Popen([*script, "record", path, *flags]) as recorder:
+        try:
+            run_snapknn("bench", "--endpoint", cluster.endpoints[0], *SIZE_FLAGS)
+            subprocess.run([*script, "wait", "--users", str(USER_COUNT), *flags], check=True)
+        finally:
+            recorder.terminate()
+    report = subprocess.check_output([*script, "report", path], text=True)
+    assert f"{USER_COUNT} users, 20000 items" in report
+    assert re.search(r"^snapshots: .*\n  busy cores per node", report, re.MULTILINE)
 
 
 @pytest.mark.parametrize("flags", [(), ("--resume",), ("--load-only", "items")], ids=str)

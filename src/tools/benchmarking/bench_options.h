@@ -13,12 +13,13 @@
 
 namespace snapknn::benchmarking {
 
-// One of `count` equal parts of the items or of the users. Several machines can load one part each.
-struct LoadPart {
-  bool has_users = false;
+// One of `count` equal parts of the items, the users or the lookups. Several machines can send one each.
+struct Part {
   uint32_t index = 0;
   uint32_t count = 1;
 };
+
+enum class RowKind : uint8_t { kItems, kUsers };
 
 struct BenchOptions {
   uint64_t seed = 1;
@@ -55,9 +56,11 @@ struct BenchOptions {
   double zipf_exponent = 1;
   bool has_lookup_scores = false;
 
-  std::optional<LoadPart> load_part;           // If set, the run only writes this part.
-  bool resumes = false;                        // The cluster already holds the load.
-  std::vector<std::string> earlier_scenarios;  // These have run on that cluster, in whole or in part.
+  Part part;                           // Of `loaded_rows` if that is set, and otherwise of the lookups.
+  std::optional<RowKind> loaded_rows;  // If set, the run only writes its part of these.
+  std::chrono::milliseconds lookup_duration{0};  // If positive, the run only sends lookups for this long.
+  bool resumes = false;                          // The cluster already holds the load.
+  std::vector<std::string> earlier_scenarios;    // These have run on that cluster, in whole or in part.
 
   uint32_t sample_size = 1000;  // 0 disables verification.
   uint32_t verify_period = 1;   // The first snapshot of a stage and the last of a scenario are verified too.

@@ -6,6 +6,7 @@
 #include <boost/json/array.hpp>
 
 #include "engine/shard/size_estimates.h"
+#include "tools/benchmarking/lookup_load.h"
 #include "tools/benchmarking/step_runner.h"
 
 namespace snapknn::benchmarking {
@@ -89,7 +90,8 @@ class Benchmark {
         pool_(options.thread_count),
         dataset_(options, size_, config_.space.dimension),
         generator_(dataset_, options, size_, status.snapshot().cutoff_time_ms()),
-        writer_(dataset_, ledger_, connection_, options.thread_count, config_.window > 0ms),
+        writer_(dataset_, ledger_, client::RotateEndpoints(connection_, options.part.index),
+                options.thread_count, config_.window > 0ms),
         checker_(dataset_, options, size_, config_, pool_),
         meter_(local_cluster),
         context_{options,  size_,   config_, connection_, local_cluster,
@@ -116,7 +118,7 @@ class Benchmark {
             {"insert_count", size_.insert_count},
             {"expiry_count", size_.expiry_count},
             {"user_update_count", size_.user_update_count},
-            {"lookup_rate", size_.lookup_rate},
+            {"lookup_rate", GetLookupOptions(options_, size_).rate},
             {"lookup_scores", options_.has_lookup_scores},
             {"expiry", options_.uses_expire_times ? "time" : "id"},
             {"cpu_source", context_.local_cluster ? "kernel, all processes" : "status, engine nodes only"}};
@@ -131,7 +133,7 @@ class Benchmark {
         options_.seed, size_.user_count, size_.item_count, options_.keeps_roles,
         GetFilterWorkloadName(options_.filters));
     const pb::ClusterStatus status = client_.GetStatus();
-    const bool accepts_own_rows = options_.resumes || options_.load_part;
+    const bool accepts_own_rows = options_.resumes || options_.loaded_rows;
     const bool is_marked = client_.GetOffset(name) > 0;
     if (accepts_own_rows && is_marked) return;
     const pb::SnapshotRecord& record = status.snapshot();
@@ -156,7 +158,7 @@ class Benchmark {
     json::object report;
     meter_.TakeUsage(client_.GetStatus());
     Clock::time_point start_time = Clock::now();
-    WritePart({.has_users = false});
+    WritePart(RowKind::kItems, {});
     report["item_write_seconds"] = GetSecondsSince(start_time);
     PublishWrites(context_, generator_.GetTime());
     report["item_load_seconds"] = GetSecondsSince(start_time);
@@ -166,7 +168,7 @@ class Benchmark {
       report[fmt::format("item_load_{}_seconds", phase)] = seconds;
 
     start_time = Clock::now();
-    WritePart({.has_users = true});
+    WritePart(RowKind::kUsers, {});
     report["user_write_seconds"] = GetSecondsSince(start_time);
     checker_.AdvanceSnapshot(PublishWrites(context_, generator_.GetTime()));
     report["initial_join_seconds"] = GetSecondsSince(start_time);
@@ -190,9 +192,9 @@ class Benchmark {
     return report;
   }
 
-  json::object LoadOnlyPart(const LoadPart& part) {
+  json::object LoadOnlyPart(RowKind kind) {
     const Clock::time_point start_time = Clock::now();
-    WritePart(part);
+    WritePart(kind, options_.part);
     return {{"write_seconds", GetSecondsSince(start_time)}, {"last_position", ledger_.GetLastPosition()}};
   }
 
@@ -261,19 +263,20 @@ class Benchmark {
     if (scenario.HasRequirement(Scenario::kLocalCluster)) RestoreCluster();
     const Clock::time_point start_time = Clock::now();
     checker_.FinishSamples();
-    spdlog::info("{} the samples in {:.1f} s", options_.sample_directory.empty() ? "verified" : "recorded",
-                 GetSecondsSince(start_time));
+    if (options_.sample_directory.empty())
+      spdlog::info("verified the samples in {:.1f} s", GetSecondsSince(start_time));
     return report;
   }
 
  private:
-  void WritePart(const LoadPart& part) {
-    const uint64_t row_count = part.has_users ? size_.user_count : size_.item_count;
+  void WritePart(RowKind kind, Part part) {
+    const bool has_users = kind == RowKind::kUsers;
+    const uint64_t row_count = has_users ? size_.user_count : size_.item_count;
     const IdRange rows(row_count * part.index / part.count, row_count * (part.index + 1) / part.count);
-    spdlog::info("loading {} {}", rows.second - rows.first, part.has_users ? "users" : "items");
+    spdlog::info("loading {} {}", rows.second - rows.first, has_users ? "users" : "items");
     writer_.LoadRows(rows, [&](uint64_t row, Change& change) {
-      part.has_users ? change.user_updates.push_back(generator_.GetUser(row))
-                     : change.inserts.push_back(generator_.CreateInsert(row));
+      has_users ? change.user_updates.push_back(generator_.GetUser(row))
+                : change.inserts.push_back(generator_.CreateInsert(row));
     });
   }
 
@@ -396,7 +399,7 @@ void ValidateBenchOptions(const BenchOptions& options, const ClusterConfig& conf
                  fmt::format("that --dimension, not {}", config.space.dimension));
   const bool is_manual = config.snapshot_interval == 0ms;
   RequireSetting(is_manual || !options.uses_expire_times, "--expiry time", "--snapshot-interval 0");
-  RequireSetting(!options.uses_expire_times || !(options.resumes || options.load_part),
+  RequireSetting(!options.uses_expire_times || !(options.resumes || options.loaded_rows),
                  "--resume or --load-only", "--expiry id");
   for (const std::string& name : options.earlier_scenarios) {
     RequireSetting(!FindScenario(name).HasRequirement(Scenario::kCurrentLists), "--resume-after",
@@ -426,14 +429,19 @@ json::object RunBenchmark(const BenchOptions& options, const client::ClientOptio
                           const std::optional<LocalClusterControl>& local_cluster) {
   const pb::ClusterStatus status = client::Client(connection).GetStatus();
   ValidateBenchOptions(options, ConvertStatusToConfig(status), local_cluster.has_value());
+  if (options.lookup_duration > 0ms) {
+    const WorkloadSize size = ComputeWorkloadSize(options, milliseconds(status.snapshot_interval_ms()));
+    return {{"lookups", RunLookups(AddNodeEndpoints(connection, status), GetLookupOptions(options, size),
+                                   options.lookup_duration)}};
+  }
 
   Benchmark benchmark(options, connection, status, local_cluster);
   if (!local_cluster) benchmark.ClaimCluster();
   json::object report;
   report["settings"] = benchmark.DescribeSettings();
   json::array scenarios;
-  if (options.load_part) {
-    report["load"] = benchmark.LoadOnlyPart(*options.load_part);
+  if (options.loaded_rows) {
+    report["load"] = benchmark.LoadOnlyPart(*options.loaded_rows);
   } else {
     report["load"] = options.resumes ? benchmark.ResumeCluster() : benchmark.LoadCluster();
     for (const std::string& name : options.scenarios)

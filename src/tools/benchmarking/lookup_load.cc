@@ -1,7 +1,11 @@
 #include "tools/benchmarking/lookup_load.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 #include <cmath>
 
+#include "tools/benchmarking/measurement.h"
 #include "tools/client/client.h"
 
 namespace snapknn::benchmarking {
@@ -9,6 +13,7 @@ namespace {
 
 constexpr double kMaxRatePerWorker = 100'000;
 constexpr auto kRefreshPeriod = 1s;
+constexpr auto kLookupLogPeriod = 10s;
 
 }  // namespace
 
@@ -46,6 +51,38 @@ LatencyHistogram LookupLoad::TakeLatencies() {
 
 void LookupLoad::FinishLookups() {
   for (LookupWorker& worker : workers_) worker.FinishLookups();
+}
+
+LookupOptions GetLookupOptions(const BenchOptions& options, const WorkloadSize& size) {
+  return {.rate = size.lookup_rate / options.part.count,
+          .user_count = size.user_count,
+          .zipf_exponent = options.zipf_exponent,
+          .with_scores = options.has_lookup_scores,
+          // The workers of a part use consecutive seeds.
+          .seed = options.seed + (uint64_t{options.part.index} << 32)};
+}
+
+std::string DescribeLookups(const LatencyHistogram& latencies) {
+  if (latencies.GetCount() == 0) return "no lookups";
+  return fmt::format("{} lookups with p50 {:.2f} ms, p99 {:.2f} ms, max {:.0f} ms", latencies.GetCount(),
+                     latencies.ComputeQuantileMs(0.5), latencies.ComputeQuantileMs(0.99),
+                     latencies.ComputeQuantileMs(1));
+}
+
+boost::json::object RunLookups(const client::ClientOptions& connection, const LookupOptions& options,
+                               Duration duration) {
+  LookupLoad lookups(connection, options);
+  LatencyHistogram all_latencies;
+  const Clock::time_point end_time = Clock::now() + duration;
+  for (bool is_last = false; !is_last;) {
+    std::this_thread::sleep_until(std::min(Clock::now() + kLookupLogPeriod, end_time));
+    is_last = Clock::now() >= end_time;
+    if (is_last) lookups.FinishLookups();
+    const LatencyHistogram latencies = lookups.TakeLatencies();
+    spdlog::info(DescribeLookups(latencies));
+    all_latencies.AddHistogram(latencies);
+  }
+  return SummarizeLookups(all_latencies);
 }
 
 }  // namespace snapknn::benchmarking

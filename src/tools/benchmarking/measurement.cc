@@ -99,6 +99,10 @@ class Summary {
     AddQuantiles(&Measurement::visibility_latencies,
                  {{"visibility_p50_ms", 0.5}, {"visibility_p99_ms", 0.99}});
     AddQuantiles(&Measurement::end_to_end_latencies, {{"end_to_end_p50_ms", 0.5}, {"end_to_end_max_ms", 1}});
+    AddLookupFigures();
+  }
+
+  void AddLookupFigures() {
     AddQuantiles(
         &Measurement::lookup_latencies,
         {{"lookup_p50_ms", 0.5}, {"lookup_p99_ms", 0.99}, {"lookup_p999_ms", 0.999}, {"lookup_max_ms", 1}});
@@ -182,6 +186,13 @@ boost::json::object SummarizeMeasurements(std::span<const Measurement> measureme
   summary.AddWorkFigures();
   summary.AddSampleFigures(options.are_samples_verified ? "verified" : "recorded");
   summary.AddPhaseFigures();
+  return std::move(summary.figures);
+}
+
+boost::json::object SummarizeLookups(const LatencyHistogram& latencies) {
+  const Measurement measurement{.lookup_latencies = latencies};
+  Summary summary({&measurement, 1});
+  summary.AddLookupFigures();
   return std::move(summary.figures);
 }
 

@@ -45,4 +45,7 @@ struct ReportOptions {
 boost::json::object SummarizeMeasurements(std::span<const Measurement> measurements,
                                           const ReportOptions& options);
 
+// Returns only the figures of lookups. Their count is the total.
+boost::json::object SummarizeLookups(const LatencyHistogram& latencies);
+
 }  // namespace snapknn::benchmarking

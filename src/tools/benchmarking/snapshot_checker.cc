@@ -112,7 +112,12 @@ std::optional<SampleStatistics> SnapshotChecker::TakeSample(client::Client& clie
       const uint64_t user_id = user_ids[sample.users.size()];
       sample.users.push_back({GetUser(user_id), excluded_item_ids_[user_id], std::move(list)});
     }
-    pending_samples_.push_back(std::move(sample));
+    ++sample_count_;
+    if (sample_directory_.empty()) {
+      pending_samples_.push_back(std::move(sample));
+    } else {
+      WriteSampleFile(sample, sample_directory_ / fmt::format("snapshot-{}.json", sample.snapshot));
+    }
     return statistics;
   } catch (const Error& error) {
     if (error.GetCode() != ErrorCode::kGone) throw;
@@ -166,18 +171,12 @@ std::vector<uint64_t> SnapshotChecker::SelectChangedUsers(client::Client& client
 }
 
 void SnapshotChecker::FinishSamples() {
-  if (sample_size_ > 0 && pending_samples_.empty()) {
+  if (sample_size_ > 0 && std::exchange(sample_count_, 0) == 0) {
     throw Error(ErrorCode::kInvalid,
                 "no list was verified, because every sampled snapshot was displaced before it was read; "
                 "raise --snapshot-interval, lower --verify-every, or pass --sample-size 0");
   }
-  for (const Sample& sample : std::exchange(pending_samples_, {})) {
-    if (sample_directory_.empty()) {
-      VerifySample(sample, runner_);
-    } else {
-      WriteSampleFile(sample, sample_directory_ / fmt::format("snapshot-{}.json", sample.snapshot));
-    }
-  }
+  for (const Sample& sample : std::exchange(pending_samples_, {})) VerifySample(sample, runner_);
 }
 
 bool SnapshotChecker::HasLostNeighbor(const client::UserList& list) const {

@@ -39,11 +39,12 @@ class SnapshotChecker {
   void AdvanceSnapshot(const pb::SnapshotRecord& record);
 
   // Reads the lists of the current snapshot, for users of whom half are uniform and half are changed by it.
-  // Returns nothing if newer snapshots have displaced it.
+  // Returns nothing if newer snapshots have displaced it. With a sample directory, it stores the sample at
+  // once, so that a run that fails later keeps it.
   std::optional<SampleStatistics> TakeSample(client::Client& client, const Change& change);
 
-  // Verifies or stores all samples since the previous call. It is separate from TakeSample, so that its CPU
-  // time does not disturb a measurement. Throws if there is none.
+  // Verifies the samples since the previous call that are not stored. It is separate from TakeSample, so that
+  // its CPU time does not disturb a measurement. Throws if none was taken.
   void FinishSamples();
 
  private:
@@ -67,6 +68,7 @@ class SnapshotChecker {
   std::vector<UserVersion> user_versions_;  // These are the loaded users, which are never deleted.
   absl::flat_hash_map<uint64_t, UserVersion> added_users_;
   absl::flat_hash_map<uint64_t, std::vector<uint64_t>> excluded_item_ids_;  // Each user's oldest is first.
+  size_t sample_count_ = 0;                                                 // Since FinishSamples.
   std::vector<Sample> pending_samples_;
 };
 

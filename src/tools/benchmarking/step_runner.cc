@@ -71,11 +71,7 @@ class StepRunner {
       : context_(context),
         client_(context.client),
         writer_(context),
-        lookups_(context.connection, {.rate = context.size.lookup_rate,
-                                      .user_count = context.size.user_count,
-                                      .zipf_exponent = context.options.zipf_exponent,
-                                      .with_scores = context.options.has_lookup_scores,
-                                      .seed = context.options.seed}),
+        lookups_(context.connection, GetLookupOptions(context.options, context.size)),
         checker_(checker),
         sampling_client_(context.connection) {}
 
@@ -185,8 +181,9 @@ class StepRunner {
                             (measurements_.size() + 1) % options.verify_period == 0;
     if (is_checked && options.sample_size > 0)
       measurement.sample = checker_.TakeSample(sampling_client_, change);
-    spdlog::info("snapshot {} ({}): lag {} ms, {:.3f} core-seconds", record.snapshot(), measurement.stage,
-                 record.lag_ms(), measurement.usage.core_seconds);
+    spdlog::info("snapshot {} ({}): lag {} ms, {:.3f} core-seconds, {}", record.snapshot(), measurement.stage,
+                 record.lag_ms(), measurement.usage.core_seconds,
+                 DescribeLookups(measurement.lookup_latencies));
     measurements_.push_back(std::move(measurement));
   }
 
