@@ -69,6 +69,7 @@ class RegionGrower {
     free_load_.work_share -= profile_.work_shares[cell];
     region.cells.push_back(cell);
     region.item_share += profile_.item_shares[cell];
+    region.user_share += profile_.user_shares[cell];
     region.work_share += profile_.work_shares[cell];
     for (size_t ball = 0; new_ball_counts_[cell] > 0; ++ball) {
       if (has_ball_[ball] || profile_.is_crossed(cell, ball) == 0) continue;
@@ -173,8 +174,9 @@ CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, ind
   Eigen::ArrayXd user_counts = kPriorBallCount * profile.item_shares;
   for (const uint32_t cell : cells.LocateRows(balls.vectors, runner)) ++user_counts[cell];
   const double scanned_pairs = pairs_per_item * std::min(1.0, scan_share / profile.crossed_pair_share);
-  profile.work_shares = kFixedPairsPerItem / user_counts.sum() * user_counts +
-                        scanned_pairs * profile.item_shares * ball_shares;
+  profile.user_shares = user_counts / user_counts.sum();
+  profile.work_shares =
+      kFixedPairsPerItem * profile.user_shares + scanned_pairs * profile.item_shares * ball_shares;
   profile.work_shares /= profile.work_shares.sum();
   return profile;
 }

@@ -13,6 +13,7 @@ namespace snapknn::partition {
 // What a sample shows of each cell. Each array of shares sums to 1.
 struct CellProfile {
   Eigen::ArrayXd item_shares;
+  Eigen::ArrayXd user_shares;  // A user counts for the cell that contains its vector.
   // A cell costs a fixed amount per user, and the scanned pairs of its items and the balls that cross it.
   Eigen::ArrayXd work_shares;
   Eigen::Array<uint8_t, Eigen::Dynamic, Eigen::Dynamic> is_crossed;  // One row per cell, one column per ball.
@@ -32,6 +33,7 @@ CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, ind
 struct PackedRegion {
   std::vector<uint32_t> cells;
   double item_share = 0;
+  double user_share = 0;
   double work_share = 0;
   double ball_share = 0;  // The fraction of the balls that cross the region; 1 if no ball was sampled.
 };

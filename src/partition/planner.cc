@@ -64,24 +64,44 @@ double CountRows(const PlannerInput& input, const PackedRegion& region) {
   return (input.item_count + 1.0) * region.item_share + input.user_count * region.ball_share;
 }
 
-// Returns for each region the larger of its share of the work and its weighted share of the memory.
+// Returns for each region the largest of its shares of the work, of the users, and of the weighted memory.
+// The users count by themselves, because the home searches of a join and the match of a burst wait for their
+// group.
 Eigen::ArrayXd ComputeLoads(const PlannerInput& input, std::span<const PackedRegion> regions,
                             double memory_weight) {
   Eigen::ArrayXd vector_counts(regions.size());
   Eigen::ArrayXd work_shares(regions.size());
   for (size_t index = 0; index < regions.size(); ++index) {
     vector_counts[index] = CountRows(input, regions[index]);
-    work_shares[index] = regions[index].work_share;
+    work_shares[index] = std::max(regions[index].work_share, regions[index].user_share);
   }
   return work_shares.max(memory_weight / vector_counts.sum() * vector_counts);
+}
+
+uint32_t ComputeMinGroupSize(uint32_t node_count, uint32_t region_count) {
+  return std::min(kMinGroupSize, node_count / region_count);
+}
+
+uint32_t ComputeMaxGroupSize(uint32_t node_count, uint32_t region_count) {
+  return std::max(static_cast<uint32_t>(kMaxGroupFactor * std::sqrt(node_count)),
+                  (node_count + region_count - 1) / region_count);
+}
+
+// Returns the nodes that remain for groups of equal size. A cell cannot be split, so one with more than a
+// region's share of the users needs a larger group.
+uint32_t CountPackableNodes(const CellProfile& profile, uint32_t node_count, uint32_t region_count) {
+  const Eigen::ArrayXd group_sizes =
+      (node_count * profile.user_shares).min(ComputeMaxGroupSize(node_count, region_count));
+  const auto extra_count =
+      static_cast<uint32_t>((group_sizes - 1.0 * node_count / region_count).max(0).floor().sum());
+  return std::max(node_count - extra_count, region_count * ComputeMinGroupSize(node_count, region_count));
 }
 
 // Minimizes the largest load per node, within the limits on a group's size.
 std::vector<uint32_t> ComputeGroupSizes(const Eigen::ArrayXd& loads, uint32_t node_count) {
   const uint32_t region_count = loads.size();
-  const uint32_t min_size = std::min(kMinGroupSize, node_count / region_count);
-  const uint32_t max_size = std::max(static_cast<uint32_t>(kMaxGroupFactor * std::sqrt(node_count)),
-                                     (node_count + region_count - 1) / region_count);
+  const uint32_t min_size = ComputeMinGroupSize(node_count, region_count);
+  const uint32_t max_size = ComputeMaxGroupSize(node_count, region_count);
   std::vector<uint32_t> sizes(region_count, min_size);
   Eigen::ArrayXd node_loads = loads / min_size;
   for (uint32_t assigned_count = region_count * min_size; assigned_count < node_count; ++assigned_count) {
@@ -122,7 +142,9 @@ double GetMaxBallCopies(const PlannerInput& input, const CellProfile& profile) {
 
 Candidate CreateCandidate(const PlannerInput& input, const CellSet& cells, const CellProfile& profile,
                           uint32_t region_count) {
-  Candidate candidate{.cells = &cells, .regions = PackCells(cells, profile, region_count, input.node_count)};
+  Candidate candidate{.cells = &cells,
+                      .regions = PackCells(cells, profile, region_count,
+                                           CountPackableNodes(profile, input.node_count, region_count))};
   const Eigen::ArrayXd loads = ComputeLoads(input, candidate.regions, 1);
   candidate.group_sizes =
       ComputeGroupSizes(ComputeLoads(input, candidate.regions, kMemoryWeight), input.node_count);

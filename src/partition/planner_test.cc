@@ -193,6 +193,28 @@ TEST(PlannerTest, BalancesTheUsersAndKeepsTopicsWholeIfFewPairsAreScanned) {
   EXPECT_LT(copies.item_skew, 1.2);
 }
 
+// One cell has the fans, and a group of the usual size would do 14 times the mean work in a burst.
+TEST(PlannerTest, SizesTheGroupOfAPopularCellByItsUsers) {
+  constexpr uint32_t kNodeCount = 420;
+  const workload::StormSource source(
+      workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated}),
+      {.fan_share = 1.0 / 15});
+  const SampleSizes sizes = GetSampleSizes(kSpace, kNodeCount);
+  const Sample sample(source, 0, sizes.item_count, sizes.ball_count, 0.12);
+  PlannerInput input = sample.CreateInput(kNodeCount);
+  input.item_count = 2'000'000'000;
+  input.user_count = 300'000'000;
+  const PlannerOutput plan = CreateCheckedPlan(input);
+
+  const Sample new_sample(source, 1'000'000, 200'000, 40'000, 0.12);
+  ParallelRunner runner;
+  std::vector<double> user_loads(plan.group_sizes.size());
+  for (const uint32_t region : plan.regions.FindHomeRegions(new_sample.users, runner))
+    user_loads[region] += 1.0 * kNodeCount / new_sample.ids.size() / plan.group_sizes[region];
+  EXPECT_THAT(user_loads, testing::Each(testing::Lt(2.5)));
+  EXPECT_LT(MeasureCopies(plan, new_sample).item_skew, 1.6);
+}
+
 TEST(PlannerTest, UsesSmallGroupsForSeparatedTopics) {
   const auto source = workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated});
   const PlannerOutput plan = CreateCheckedPlan(Sample(*source, 0, 32'768, 4096, 0.4).CreateInput(500));
