@@ -26,6 +26,28 @@ double EstimateLoad(const pb::LogEntry& entry, Space space, const engine::RowLoa
          EstimateRemovalBytes(entry, space) * loads.removal / sizeof(uint64_t);
 }
 
+// Returns the most shards whose new items may reach one node. Without users, an item goes only to its shard's
+// primary and to the owner of its partition.
+uint64_t CountReceivedShards(const ClusterState& state) {
+  const rpc::Topology& topology = *state.topology;
+  if (state.head.totals().user_count() > 0 || topology.GetPlacement().has_next_plan())
+    return topology.GetShardCount();
+  // The group size is rounded.
+  auto max_count = static_cast<uint64_t>(topology.GetShardCount() / (topology.GetMinGroupSize() - 0.5));
+  std::map<rpc::NodeId, uint64_t> shard_counts;
+  for (uint32_t shard = 0; shard < topology.GetShardCount(); ++shard)
+    max_count = std::max(max_count, ++shard_counts[topology.GetPrimary(shard)]);
+  return max_count;
+}
+
+// Returns the part of an entry's load that reaches no node with at most `shard_count` shards. The ID of a
+// replaced item still reaches every node.
+double EstimateSpreadLoad(const pb::LogEntry& entry, uint64_t shard_count, const engine::RowLoads& loads) {
+  if (entry.max_shard_item_count() == 0) return 0;
+  const uint64_t received_count = std::min(entry.item_count(), shard_count * entry.max_shard_item_count());
+  return (entry.item_count() - received_count) * (loads.item - sizeof(uint64_t));
+}
+
 }  // namespace
 
 LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, const Tuning& tuning,
@@ -36,6 +58,9 @@ LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, 
   LogRange range;
   uint64_t byte_count = 0;
   double free_bytes = tuning.max_round_load_bytes;
+  const uint64_t received_shard_count = CountReceivedShards(state);
+  // A holder of an entry scatters all of its items, however they spread. The key is the first holder.
+  std::map<rpc::NodeId, double> scattered_bytes;
   int first_entry = static_cast<int>(progress.entry_count());
   for (auto row = state.log.rows.upper_bound(state.head.processed_position());
        row != state.log.rows.end() && row->first <= end_position &&
@@ -44,10 +69,15 @@ LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, 
     for (int index = std::exchange(first_entry, 0); index < row->second.entries_size(); ++index) {
       const pb::LogEntry& entry = row->second.entries(index);
       const uint64_t first_row = range.entries.empty() ? progress.row_count() : 0;
-      const double load = EstimateLoad(entry, config.space, loads);
-      if (load > free_bytes && !range.entries.empty()) return range;
+      const double load =
+          EstimateLoad(entry, config.space, loads) - EstimateSpreadLoad(entry, received_shard_count, loads);
+      const pb::SegmentLocation location = state.segments.LocateSegment(entry.segment());
+      double& holder_bytes = scattered_bytes[location.nodes().empty() ? rpc::kNoNode : location.nodes(0)];
+      holder_bytes += entry.item_count() * loads.item;
+      const bool fits = load <= free_bytes && holder_bytes <= tuning.max_round_load_bytes;
+      if (!fits && !range.entries.empty()) return range;
       range.entries.push_back(entry);
-      if (load > free_bytes || first_row > 0) {
+      if (!fits || first_row > 0) {
         range.slice.emplace().set_first_row(first_row);
         range.slice->set_max_bytes(free_bytes);
         return range;

@@ -13,6 +13,7 @@ constexpr size_t kSummaryBytesPerTransaction = 256 << 10;
 
 void CountRows(pb::LogEntry& entry, const pb::WriteSummary& write) {
   entry.set_item_count(entry.item_count() + write.item_count());
+  entry.set_max_shard_item_count(entry.max_shard_item_count() + write.max_shard_item_count());
   entry.set_removal_count(entry.removal_count() + write.removal_count());
   entry.set_user_count(entry.user_count() + write.user_count());
   entry.set_exclusion_count(entry.exclusion_count() + write.exclusion_count());

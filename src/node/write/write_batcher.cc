@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "base/hash.h"
 #include "protocol/row_counts.h"
 #include "protocol/write_request.h"
 
@@ -28,9 +29,22 @@ pb::WriteSummary CountRows(const pb::WriteRequest& request) {
   return summary;
 }
 
+// Returns how many of `item_ids` are outside the shard that has most of them. Few IDs count as one shard's.
+size_t CountItemsOutsideFullestShard(std::string_view item_ids, uint32_t shard_count) {
+  constexpr size_t kMinItemCount = 64;
+  const size_t item_count = item_ids.size() / sizeof(uint64_t);
+  if (item_count < kMinItemCount) return 0;
+  std::vector<uint32_t> item_counts(shard_count);
+  for (size_t row = 0; row < item_count; ++row)
+    ++item_counts[GetShardIndex(LoadValue<uint64_t>(item_ids, row), shard_count)];
+  return item_count - std::ranges::max(item_counts);
+}
+
 // `request` must be valid.
-pb::WriteSummary SummarizeWrite(const pb::WriteRequest& request) {
+pb::WriteSummary SummarizeWrite(const pb::WriteRequest& request, uint32_t shard_count) {
   pb::WriteSummary summary = CountRows(request);
+  summary.set_max_shard_item_count(summary.item_count() -
+                                   CountItemsOutsideFullestShard(request.item_ids(), shard_count));
   if (request.has_token()) AppendValue(*summary.mutable_token(), CreateTokenRecord(request, 0));
   if (request.has_source()) *summary.mutable_source() = request.source();
   summary.set_removal_count(request.expired_item_ids().size() / sizeof(uint64_t));
@@ -130,7 +144,7 @@ void WriteBatcher::StartBatches() {
   }
 }
 
-std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes,
+std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes, uint32_t shard_count,
                                       pb::CommitBatchRequest& commit) const {
   size_t byte_count = 0;
   for (const PendingWrite& write : writes) byte_count += write.byte_count;
@@ -143,7 +157,7 @@ std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes,
       write.validation_error = error;
       continue;
     }
-    *commit.add_writes() = SummarizeWrite(write.request);
+    *commit.add_writes() = SummarizeWrite(write.request, shard_count);
     NormalizeExpireTimes(write.request);
     MoveIntoBatch(std::move(write.request), batch);
   }
@@ -205,7 +219,8 @@ Task<> WriteBatcher::RunBatch(std::vector<PendingWrite> writes, uint64_t batch_n
   commit.set_writer(writer_id_);
   refusable_batches_[batch_number] = writes;
   std::string batch;
-  co_await RunJob(runtime_, Pool::kStorage, [&] { batch = EncodeBatch(writes, commit); });
+  const uint32_t shard_count = engine_.GetTopology() ? engine_.GetTopology()->GetShardCount() : 1;
+  co_await RunJob(runtime_, Pool::kStorage, [&] { batch = EncodeBatch(writes, shard_count, commit); });
   Result<pb::StoredSegment> stored = Error(ErrorCode::kInvalid, "the batch has no valid request");
   if (!commit.writes().empty()) stored = co_await CatchError(StoreBatch(std::move(batch)));
 
