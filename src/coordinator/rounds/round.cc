@@ -127,18 +127,28 @@ uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
     CountProbe("expiry_split");
     return 0;
   }
-  // Where nothing prunes, each node receives the queries of all nodes. It has memory for this many full
-  // shares. The queries arrive at once, before any of them can spill, so their bytes are limited too.
-  constexpr uint64_t kMaxSenderCount = 40;
   const uint64_t node_count = state_.topology->GetLiveNodes().size();
+  const uint64_t quota = GetQueryQuota(node_count);
+  if (replanner_.NeedsInitialPlan(round.counters.record()))
+    return std::min(quota, 1 + replanner_.GetBallSampleSize() / node_count);
+  // A verification cannot defer a user, because its position advances in the merge step.
+  if (!GetListVerification(state_).is_complete()) return quota;
+  // The margin keeps the nodes from deferring users when the busiest region's share varies.
+  constexpr double kPlannedQuotaFraction = 0.75;
+  return std::clamp<double>(kPlannedQuotaFraction * quota / busiest_region_fraction_, quota,
+                            GetQueryQuota(1));
+}
+
+// A node has memory for this many full shares of queries. They arrive at once, before any of them can spill,
+// so their bytes are limited too.
+uint32_t RoundRunner::GetQueryQuota(uint64_t sender_count) const {
+  constexpr uint64_t kMaxSenderCount = 40;
   const Tuning& tuning = term_.GetTuning();
   const uint64_t query_bytes =
       sizeof(uint64_t) + sizeof(float) * term_.GetConfig().space.dimension + sizeof(Neighbor);
-  const uint64_t limit = std::max<uint64_t>(
-      1, std::min(tuning.searches_per_round * kMaxSenderCount / std::max(node_count, kMaxSenderCount),
-                  2 * tuning.max_round_load_bytes / query_bytes / node_count));
-  if (!replanner_.NeedsInitialPlan(round.counters.record())) return limit;
-  return std::min(limit, 1 + replanner_.GetBallSampleSize() / node_count);
+  return std::max<uint64_t>(
+      1, std::min(tuning.searches_per_round * kMaxSenderCount / std::max(sender_count, kMaxSenderCount),
+                  2 * tuning.max_round_load_bytes / query_bytes / sender_count));
 }
 
 // If the new items would replace much of every list, one search per user costs less than their hits and their
@@ -200,6 +210,9 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   request.mutable_merge()->set_search_limit(
       std::min<uint64_t>(GetSearchLimit(round), round.max_search_count));
   round.list_verification = GetListVerification(state_);
+  if (const uint32_t quota = GetQueryQuota(state_.topology->GetLiveNodes().size());
+      quota < GetQueryQuota(1) && round.list_verification.is_complete())
+    request.mutable_merge()->set_region_query_quota(quota);
   const bool verifies_lists = !round.list_verification.is_complete() && request.merge().search_limit() > 0;
   if (verifies_lists)
     request.mutable_merge()->set_first_unverified_user_id(round.list_verification.next_user_id());
@@ -254,6 +267,8 @@ Task<> RoundRunner::SearchUsers(Round& round, StepResult merge) {
   if (const uint64_t search_count = merge.counters.started_search_count(); search_count > 0)
     scanned_pairs_per_search_ =
         (round.counters.record().scanned_pair_count() - earlier_pair_count) / search_count;
+  if (const uint64_t query_count = round.counters.max_region_query_count(); query_count > 0)
+    busiest_region_fraction_ = static_cast<double>(query_count) / round.counters.started_search_count();
 }
 
 Task<> RoundRunner::PrepareRound(Round& round) {

@@ -66,7 +66,11 @@ class RoundRunner {
   Task<> CommitRound(Round& round);
 
   bool NeedsFullRecompute(const pb::SnapshotRecord& old_gauges, uint64_t new_item_count) const;
+  // Returns how many users each node may search. That exceeds the quota as far as queries spread over
+  // regions.
   uint32_t GetSearchLimit(const Round& round) const;
+  // Returns how many queries each of `sender_count` nodes may send to one region in a round.
+  uint32_t GetQueryQuota(uint64_t sender_count) const;
 
   Term& term_;
   const ClusterState& state_;
@@ -79,6 +83,7 @@ class RoundRunner {
   segments::SegmentClient& segment_client_;
   Capacity& capacity_;
   uint64_t scanned_pairs_per_search_ = 0;  // This is the mean of the last round that searched.
+  double busiest_region_fraction_ = 1;     // One region got this fraction of a node's queries in that round.
 };
 
 }  // namespace snapknn::coordinator

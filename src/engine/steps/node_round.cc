@@ -148,7 +148,8 @@ void NodeRound::MergeAndStartSearches(StepContext& context, const pb::StepReques
   std::vector<BallProfile> old_balls;
   for (const auto& [shard, changes] : changes_)
     std::ranges::copy(changes.old_balls, std::back_inserter(old_balls));
-  searches_.SendHomeQueries(context, slots, ComputeBoundSeeds(context, old_balls));
+  searches_.SendHomeQueries(context, slots, ComputeBoundSeeds(context, old_balls),
+                            request.region_query_quota());
 }
 
 std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,

@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cmath>
+#include <numeric>
 
 #include "base/probe.h"
 #include "engine/steps/hot_items.h"
@@ -15,6 +16,8 @@ constexpr uint32_t kNoRegion = UINT32_MAX;
 constexpr uint32_t kAllRegions = UINT32_MAX - 1;
 // One task handles this many queries or their lists.
 constexpr size_t kTaskQueryCount = 64;
+// One task finds the remote regions of this many queries.
+constexpr size_t kRoutedQueryCount = 8192;
 // All nodes may send exclusions to one member at once, so a batch has at most 256 KiB.
 constexpr size_t kMaxBatchExclusionCount = 16'384;
 
@@ -224,8 +227,61 @@ SearchBatch::RowsByRegion SearchBatch::FindUnsearchedRegions(StepContext& contex
   return rows_by_region;
 }
 
-void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds) {
+// Each user of a shared query counts, because its ball goes to the same regions.
+void SearchBatch::EnforceRegionQuota(StepContext& context, std::span<RowsByRegion> parts) {
+  if (region_quota_ == 0) return;
+  std::vector<uint32_t> weights(queries_.GetSize());
+  for (size_t index = 0; index < slots_.size(); ++index) {
+    for (size_t rank = 0; rank < slots_[index].size(); ++rank)
+      weights[slot_rows_[index][rank]] += context.primaries[index]->GetSearchWeight(slots_[index][rank]);
+  }
+  for (const RowsByRegion& part : parts) {
+    for (const auto& [region, rows] : part) {
+      size_t& weight = region_weights_[{region.plan, region.region}];
+      for (const uint32_t row : rows) weight += weights[row];
+      max_region_weight_ = std::max(max_region_weight_, weight);
+    }
+  }
+  if (max_region_weight_ <= region_quota_) return;
+  DeferUsers(context);
+  for (RowsByRegion& part : parts) {
+    for (auto& [region, rows] : part)
+      std::erase_if(rows, [&](uint32_t row) { return row >= queries_.GetSize(); });
+  }
+}
+
+// The queries are in the order of their first users, so the leading users have the leading queries.
+void SearchBatch::DeferUsers(StepContext& context) {
+  size_t weight = 0;
+  size_t row_count = 0;
+  uint64_t deferred_count = 0;
+  for (size_t index = 0; index < slots_.size(); ++index) {
+    size_t count = 0;
+    for (; count < slots_[index].size() && weight < region_quota_; ++count) {
+      weight += context.primaries[index]->GetSearchWeight(slots_[index][count]);
+      row_count = std::max<size_t>(row_count, slot_rows_[index][count] + 1);
+    }
+    deferred_count += slots_[index].size() - count;
+    slots_[index].resize(count);
+  }
+  if (deferred_count > 0) CountProbe("searches_deferred");
+  pb::Counters counters;  // All sums are taken modulo 2^64.
+  counters.set_pending_search_count(deferred_count);
+  counters.set_started_search_count(-deferred_count);
+  counters.set_distinct_search_count(row_count - queries_.GetSize());
+  counters.mutable_record()->set_search_count(-deferred_count);
+  context.AddCounters(counters);
+
+  std::vector<uint32_t> rows(row_count);
+  std::iota(rows.begin(), rows.end(), 0);
+  queries_ = SelectRows(queries_.GetSpan(), rows);
+  candidates_.resize(row_count);
+}
+
+void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds,
+                                  size_t region_quota) {
   slots_ = slots;
+  region_quota_ = region_quota;
   CreateQueries(context);
   pb::Counters counters;
   counters.set_distinct_search_count(queries_.GetSize());
@@ -248,6 +304,7 @@ void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slot
     rows_by_region[{.plan = home_plan_id, .region = searched_regions_[row], .limit = GetLength(context, row)}]
         .push_back(row);
   }
+  EnforceRegionQuota(context, {&rows_by_region, 1});
   SendQueries(context, rows_by_region, [&](BatchTarget target) {
     return GetHomeLimit(target.limit, topology.GetEffectiveGroupSize(target.plan, target.region));
   });
@@ -298,9 +355,17 @@ void SearchBatch::SendRemoteQueries(StepContext& context) {
     }
     if (searched_regions_[row] != kAllRegions) rows.push_back(row);
   }
-  VisitChunks(context.runner, rows, [&](std::span<const uint32_t> chunk, size_t) {
-    SendQueries(context, FindUnsearchedRegions(context, chunk), &BatchTarget::limit);
+  std::vector<RowsByRegion> parts((rows.size() + kRoutedQueryCount - 1) / kRoutedQueryCount);
+  context.runner.VisitRanges(rows.size(), kRoutedQueryCount, [&](size_t first, size_t end) {
+    parts[first / kRoutedQueryCount] =
+        FindUnsearchedRegions(context, std::span(rows).subspan(first, end - first));
   });
+  EnforceRegionQuota(context, parts);
+  context.runner.RunTasks(parts.size(),
+                          [&](size_t index) { SendQueries(context, parts[index], &BatchTarget::limit); });
+  pb::Counters counters;
+  counters.set_max_region_query_count(max_region_weight_);
+  context.AddCounters(counters);
 }
 
 void SearchBatch::StoreLists(StepContext& context, const index::VersionedItemIndex& hot_items) {

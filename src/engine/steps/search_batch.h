@@ -16,7 +16,11 @@ uint16_t GetHomeLimit(uint32_t target_length, size_t member_count);
 // The search of a ready user verifies its list. The list keeps its bounds, so a correct one is not edited.
 class SearchBatch {
  public:
-  void SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds);
+  // `region_quota` is the most search weight that one region may get from this node, or 0 for no limit. If
+  // the queries of either step exceed it, only users of that total weight are searched, and the others stay
+  // pending.
+  void SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds,
+                       size_t region_quota);
   void SendRemoteQueries(StepContext& context);
   // Adds the hot items and stores the new lists.
   void StoreLists(StepContext& context, const index::VersionedItemIndex& hot_items);
@@ -36,6 +40,9 @@ class SearchBatch {
   // Returns the queries at `rows` whose bounds cross each region of each plan, apart from the regions that
   // they have searched.
   RowsByRegion FindUnsearchedRegions(StepContext& context, std::span<const uint32_t> rows) const;
+  // Counts the queries toward their regions' quotas, and removes those of the users that it then defers.
+  void EnforceRegionQuota(StepContext& context, std::span<RowsByRegion> parts);
+  void DeferUsers(StepContext& context);
   // Merges the hits that have arrived, and lowers each bound to where the candidates are known to be
   // complete.
   void CollectHits(StepContext& context);
@@ -43,6 +50,10 @@ class SearchBatch {
   PrimarySlots slots_;
   bool verifies_lists_ = false;  // Some users are ready, so the queries must reach beyond the longest list.
   std::vector<std::vector<uint32_t>> slot_rows_;  // Each element of slots_ has the row of its query here.
+
+  size_t region_quota_ = 0;
+  std::map<BatchTarget, size_t> region_weights_;  // The keys have no limit.
+  size_t max_region_weight_ = 0;
 
   // A query has the ID of its first user. The vectors below have one element per query.
   BallRows queries_;
