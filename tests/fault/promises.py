@@ -180,15 +180,21 @@ def _is_in_order(earlier: Call, later: Call) -> bool:
 
 
 def check_retention(facts: Facts) -> Iterator[str]:
-    """Snapshot n is GONE only once snapshot n + 2 is published."""
+    """Snapshot n is GONE only once snapshot n + 2 is published.
+
+    A missing record proves nothing here, since a load that times out reads few. check_progress reports it.
+    """
 
     def get_min_newest_snapshot(call: Call) -> float:
         return call.request.get("snapshot", math.inf) + 2
 
     gone_calls = [call for call in facts.calls if call.operation == "lookup" and call.error_code == "GONE"]
+    snapshots = sorted(facts.records)
     for call in gone_calls:
-        record = facts.records.get(get_min_newest_snapshot(call))
-        if record is None or record["cutoff_time_ms"] > call.end_ms + facts.clock_tolerance_ms:
+        # Cutoff times never decrease, so any record up to n + 2 bounds the publication of n + 2.
+        index = bisect.bisect_right(snapshots, get_min_newest_snapshot(call))
+        cutoff_time_ms = facts.records[snapshots[index - 1]]["cutoff_time_ms"] if index else 0
+        if "snapshot" not in call.request or cutoff_time_ms > call.end_ms + facts.clock_tolerance_ms:
             yield f"one of the two newest snapshots is unreadable: {call}"
     gone_timeline = Timeline(gone_calls, get_min_newest_snapshot)
     for call in facts.record_calls:

@@ -144,6 +144,10 @@ DEFECTS = {
             "position_info": {"request": {}, "start_ms": 100_030.5, "end_ms": 100_031},
         },
     ),
+    "gone_before_an_earlier_cutoff": (
+        "retention",
+        {"gone_lookup": {"request": {"user_ids": [7], "snapshot": 5}}},
+    ),
     "gone_without_selector": ("retention", {"gone_lookup": {"request": {"user_ids": [7]}}}),
     "tie_order": ("exactness", {"lookup_1": {"reply": create_reply(1, [2, 1], [1, 1])}}),
     "score_off_by_one_ulp": ("exactness", {"lookup_1": {"reply": create_reply(1, [1, 2], [1, 1 + 2**-52])}}),
@@ -187,6 +191,15 @@ def test_doctored_history_fails(defect):
     for call_name, fields in changes.items():
         vars(calls[call_name]).update(fields)
     assert f"check_{check_name}" in list_failed_checks(calls)
+
+
+def test_missing_record_is_a_lack_of_progress_and_no_fault_of_retention():
+    calls = {
+        name: call for name, call in create_calls().items() if name not in ("snapshot_2", "position_info")
+    }
+    failed_checks = list_failed_checks(calls)
+    assert "check_progress" in failed_checks
+    assert "check_retention" not in failed_checks
 
 
 def test_every_check_has_a_doctored_history():
