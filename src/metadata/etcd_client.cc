@@ -109,19 +109,22 @@ struct EtcdClient::Call {
           throw;
         }
       }
-      if (outcome.IsOk()) {
-        call->responder_indices.insert(member_index);
-        if (call->responder_indices.size() < call->options.min_response_count) {
-          throw Error(ErrorCode::kUnreachable, "{}: it has answered, but {} members must",
-                      net::FormatAddress(member.address), call->options.min_response_count);
-        }
-      }
-      call->outcome = std::move(outcome);
-      call->members->preferred_index = member_index;
       if (response.keep_alive() && member.idle_connections.size() < kMaxIdleConnectionsPerMember) {
         member.idle_connections.push_back(connection);
       }
       call->active_connections.erase(connection);
+      if (outcome.IsOk()) {
+        call->responder_indices.insert(member_index);
+        if (call->responder_indices.size() < call->options.min_response_count) {
+          call->errors[member_index] =
+              fmt::format("{}: it has answered, but {} members must", net::FormatAddress(member.address),
+                          call->options.min_response_count);
+          call->wakeup.cancel();
+          co_return;
+        }
+      }
+      call->outcome = std::move(outcome);
+      call->members->preferred_index = member_index;
       call->Finish();
     } catch (const Error& error) {
       call->active_connections.erase(connection);

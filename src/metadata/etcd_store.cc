@@ -220,6 +220,26 @@ Task<std::string> EtcdStore::ReadHead() {
   co_return GetHead(response);
 }
 
+// The comparison always fails, so the request takes the way that TryCommit explains. One member's answer does
+// not suffice, for the reason that ConfirmHead gives.
+Task<std::string> EtcdStore::ReadCurrentHead() {
+  std::string newest_head;
+  EtcdCallOptions options = GetQuorumOptions();
+  options.hedge_delay = 10ms;
+  options.validate_response = [&, id = GetWitness().GetClusterId()](const json::object& response) {
+    VerifyResponse(response, head_key_, id);
+    const json::object& failure = GetRepeatedField(response, "responses").at(0).as_object();
+    std::string head = GetHead(GetMessageField(failure, "response_range"));
+    if (GetHeadPosition(AppendChecksum(head_key_, head)) >=
+        GetHeadPosition(AppendChecksum(head_key_, newest_head)))
+      newest_head = std::move(head);
+  };
+  constexpr std::string_view kImpossibleHead = "no head has this value";
+  const MetadataTransaction transaction{std::string(kImpossibleHead), std::string(kImpossibleHead)};
+  co_await quorum_client_.CallMethod("/v3/kv/txn", CreateTransactionRequest(transaction), options);
+  co_return newest_head;
+}
+
 // A transaction with a write in either branch passes through the Raft log, so the head that the failure
 // branch reads is not exposed to etcd's stale linearizable reads. A duplicate of an applied request takes
 // that branch.

@@ -22,6 +22,7 @@ class EtcdStore : public MetadataStore {
             boost::asio::ssl::context* tls, std::string_view key_prefix = "");
 
   Task<std::string> ReadHead() override;
+  Task<std::string> ReadCurrentHead() override;
   Task<std::optional<CommitReceipt>> TryCommit(MetadataTransaction transaction) override;
   Task<> ConfirmHead(std::string head) override;
   Task<std::vector<KeyValue>> ReadAll() override;

@@ -43,6 +43,8 @@ class MetadataStore {
 
   // Returns a head that was current at some time, or an empty string. It may be stale.
   virtual Task<std::string> ReadHead() = 0;
+  // Returns a head that was current during the call. It costs as much as a transaction.
+  virtual Task<std::string> ReadCurrentHead() = 0;
 
   // Applies `transaction` atomically if the head equals its expected_head. Returns a receipt if the head is
   // new_head afterwards, also if an earlier attempt wrote it. The result is never stale.

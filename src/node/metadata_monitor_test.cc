@@ -15,6 +15,7 @@ using metadata::MemberHealth;
 class MetadataMonitorTest : public testing::Test, public metadata::MetadataStore {
  protected:
   Task<std::string> ReadHead() override { co_return ""; }
+  Task<std::string> ReadCurrentHead() override { return ReadHead(); }
   Task<std::optional<metadata::CommitReceipt>> TryCommit(metadata::MetadataTransaction) override {
     co_return std::nullopt;
   }

@@ -366,7 +366,7 @@ class ClusterNode : public Node {
   WriteBatcher writes_{runtime_, options_.config, segments_, engine_, link_};
   ListFetcher fetcher_{runtime_,   environment_.transport, rpc_,           engine_, link_,
                        row_cache_, options_.config,        options_.tuning};
-  LookupService lookups_{runtime_, options_.config.k, engine_, link_, fetcher_};
+  LookupService lookups_{runtime_, options_.config, engine_, link_, environment_.metadata, fetcher_};
   LookupHistogram lookup_histogram_;
   ReadinessChecker readiness_{runtime_, link_, lookups_};
   MetadataMonitor metadata_monitor_{runtime_, environment_.metadata};

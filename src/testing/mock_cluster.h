@@ -102,6 +102,7 @@ class MockCluster : public net::Transport, public metadata::MetadataStore, publi
 
   // metadata::MetadataStore
   Task<std::string> ReadHead() override { co_return head; }
+  Task<std::string> ReadCurrentHead() override { return ReadHead(); }
   Task<std::optional<metadata::CommitReceipt>> TryCommit(metadata::MetadataTransaction transaction) override {
     co_await SleepFor(runtime_, 10us);
     if (transaction.expected_head != head) co_return std::nullopt;

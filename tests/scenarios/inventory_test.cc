@@ -29,6 +29,7 @@ struct ManualTransport : net::Transport {
 
 struct UnusedStore : metadata::MetadataStore {
   Task<std::string> ReadHead() override { co_return ""; }
+  Task<std::string> ReadCurrentHead() override { return ReadHead(); }
   Task<std::optional<metadata::CommitReceipt>> TryCommit(metadata::MetadataTransaction) override {
     co_return std::nullopt;
   }

@@ -53,7 +53,7 @@ std::optional<metadata::CommitReceipt> MetadataServer::ApplyTransaction(
     const metadata::MetadataTransaction& transaction, size_t machine) {
   if (GetHead(GetVersion()) == transaction.expected_head) {
     transactions_.push_back(transaction);
-    if (commit_observer_) commit_observer_(transaction);
+    for (const auto& observer : commit_observers_) observer(transaction);
     if (!transaction.puts.empty()) scheduler_.PassFaultPoint(machine);
     // Recoveries belong to the faults that make the store unreliable.
     if (Random& random = scheduler_.GetRandom();
@@ -121,6 +121,10 @@ Task<T> SimulatedMetadataStore::SendRequest(std::function<T()> operation) {
 
 Task<std::string> SimulatedMetadataStore::ReadHead() {
   return SendRequest<std::string>([&server = server_] { return server.GetHead(server.DrawReadVersion(0)); });
+}
+
+Task<std::string> SimulatedMetadataStore::ReadCurrentHead() {
+  return SendRequest<std::string>([&server = server_] { return server.GetNewestHead(); });
 }
 
 Task<std::optional<metadata::CommitReceipt>> SimulatedMetadataStore::TryCommit(

@@ -39,8 +39,8 @@ class MetadataServer {
   }
   bool WasRolledBack() const { return was_rolled_back_; }
   // `observer` gets each transaction once it is applied.
-  void SetCommitObserver(std::function<void(const metadata::MetadataTransaction&)> observer) {
-    commit_observer_ = std::move(observer);
+  void AddCommitObserver(std::function<void(const metadata::MetadataTransaction&)> observer) {
+    commit_observers_.push_back(std::move(observer));
   }
 
  private:
@@ -61,7 +61,7 @@ class MetadataServer {
   MetadataConditions conditions_;
   bool was_rolled_back_ = false;
   std::vector<metadata::MetadataTransaction> transactions_;
-  std::function<void(const metadata::MetadataTransaction&)> commit_observer_;
+  std::vector<std::function<void(const metadata::MetadataTransaction&)>> commit_observers_;
   uint64_t term_ = 1;
   size_t term_start_version_ = 0;
   std::map<size_t, SimulatedMetadataStore*> stores_;  // Of the newest process of each machine.
@@ -73,6 +73,7 @@ class SimulatedMetadataStore : public metadata::MetadataStore {
   ~SimulatedMetadataStore() override;
 
   Task<std::string> ReadHead() override;
+  Task<std::string> ReadCurrentHead() override;
   Task<std::optional<metadata::CommitReceipt>> TryCommit(metadata::MetadataTransaction transaction) override;
   Task<std::vector<metadata::KeyValue>> ReadAll() override;
 

@@ -44,7 +44,7 @@ std::vector<std::string> ListFiles(const metadata::KeyValue& row) {
 
 SegmentAudit::SegmentAudit(Scheduler& scheduler, MetadataServer& metadata)
     : scheduler_(scheduler), metadata_(metadata) {
-  metadata.SetCommitObserver(std::bind_front(&SegmentAudit::ApplyTransaction, this));
+  metadata.AddCommitObserver(std::bind_front(&SegmentAudit::ApplyTransaction, this));
 }
 
 void SegmentAudit::AddDisk(const std::string& node_name, Disk& disk) {

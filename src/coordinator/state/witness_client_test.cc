@@ -124,6 +124,7 @@ TEST_F(WitnessClientTest, EvictedWitnessesCannotProveAnOldCommit) {
 class AcceptingStore : public metadata::MetadataStore {
  public:
   Task<std::string> ReadHead() override { co_return ""; }
+  Task<std::string> ReadCurrentHead() override { return ReadHead(); }
   Task<std::vector<metadata::KeyValue>> ReadAll() override { co_return std::vector<metadata::KeyValue>(); }
   Task<std::optional<metadata::CommitReceipt>> TryCommit(metadata::MetadataTransaction) override {
     co_return metadata::CommitReceipt();

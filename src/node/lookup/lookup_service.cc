@@ -2,12 +2,13 @@
 
 namespace snapknn::node {
 
-LookupService::LookupService(Runtime& runtime, uint32_t k, engine::Engine& engine, CoordinatorLink& link,
-                             ListFetcher& fetcher)
-    : k_(k),
+LookupService::LookupService(Runtime& runtime, const ClusterConfig& config, engine::Engine& engine,
+                             CoordinatorLink& link, metadata::MetadataStore& metadata, ListFetcher& fetcher)
+    : k_(config.k),
       engine_(engine),
       link_(link),
       fetcher_(fetcher),
+      confirmer_(runtime, config, engine, link, metadata),
       slicer_(runtime, std::bind_front(&LookupService::StartSmallLookup, this)),
       refresh_scheduler_(runtime) {}
 
@@ -45,13 +46,13 @@ bool LookupService::StartSmallLookup(const LookupRequest& request, Callback<Look
     return true;
   }
   ++waiting_count;
-  link_.RefreshPublication(
-      [this, request = request, callback = std::move(callback)](bool is_refreshed) mutable {
-        refresh_scheduler_.RunWork(
-            [this, is_refreshed, request = std::move(request), callback = std::move(callback)]() mutable {
-              ResumeLookup(request, is_refreshed, std::move(callback));
-            });
-      });
+  auto resume = [this, request = request, callback = std::move(callback)](bool is_refreshed) mutable {
+    refresh_scheduler_.RunWork(
+        [this, is_refreshed, request = std::move(request), callback = std::move(callback)]() mutable {
+          ResumeLookup(request, is_refreshed, std::move(callback));
+        });
+  };
+  is_latest ? confirmer_.ConfirmSnapshot(std::move(resume)) : link_.RefreshPublication(std::move(resume));
   return false;
 }
 

@@ -4,13 +4,14 @@
 #include "node/coordinator_link.h"
 #include "node/lookup/list_fetcher.h"
 #include "node/lookup/lookup_slicer.h"
+#include "node/lookup/snapshot_confirmer.h"
 
 namespace snapknn::node {
 
 class LookupService {
  public:
-  LookupService(Runtime& runtime, uint32_t k, engine::Engine& engine, CoordinatorLink& link,
-                ListFetcher& fetcher);
+  LookupService(Runtime& runtime, const ClusterConfig& config, engine::Engine& engine, CoordinatorLink& link,
+                metadata::MetadataStore& metadata, ListFetcher& fetcher);
 
   // Implements Service::StartLookup.
   bool StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
@@ -27,6 +28,7 @@ class LookupService {
   engine::Engine& engine_;
   CoordinatorLink& link_;
   ListFetcher& fetcher_;
+  SnapshotConfirmer confirmer_;
   LookupSlicer slicer_;
   RequestScheduler refresh_scheduler_;  // One heartbeat may release any number of lookups.
   // The lookups of each mode that wait for the coordinator. Later ones must not overtake them.
