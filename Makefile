@@ -27,6 +27,8 @@ SANITIZED_TESTS ?= tests/integration/test_{exactness,lookups,restarts,storms}.py
 SCENARIOS ?=
 # `make check` covers the changes since the merge base with this commit.
 BASE ?= main
+# The commit of the previous minor release, for `make test-upgrade`. Empty: a stand-in for the next release is used.
+PREVIOUS ?=
 RUFF ?= build/conda/bin/ruff
 WITH_CONDA := PATH="$(CURDIR)/build/conda/bin:$$PATH"
 
@@ -46,7 +48,7 @@ CHANGED_PYTHON_TESTS = $(filter $(call list_files,'*/test_*.py'),$(CHANGED_FILES
 TIDY_FILES ?= $(CXX_FILES)
 
 .PHONY: help dependencies build demo package test test-clients simulate sanitize sanitize-cluster fuzz
-.PHONY: test-regression test-slow test-debug test-planted-bugs test-faults test-etcd-upgrade
+.PHONY: test-regression test-slow test-debug test-planted-bugs test-faults test-upgrade test-etcd-upgrade
 .PHONY: lint format clean build-tools sanitizer-tools lint-tools client-tools check tidy test-unit
 .PHONY: build-release build-debug build-asan build-tsan build-fuzz test-asan test-tsan test-debug-simulation test-debug-cluster
 
@@ -91,7 +93,7 @@ package: build ## Build a .deb and a wheel in build/
 check: TIDY_FILES = $(CHANGED_FILES) $(patsubst %.h,%.cc,$(filter %.h,$(CHANGED_FILES)))
 check: dependencies lint build ## Lint and test the modules and Python test files that differ from BASE (default: main)
 	git --no-pager diff --stat --merge-base $(BASE)
-	cmake --build build/release --parallel $(JOBS) --target fault_shim $(CHANGED_MODULES:%=%_test)
+	cmake --build build/release --parallel $(JOBS) --target fault_shim snapknn_next $(CHANGED_MODULES:%=%_test)
 	for module in $(CHANGED_MODULES); do $(CTEST) --test-dir build/release --tests-regex "^$${module}_test\."; done
 	$(if $(CHANGED_PYTHON_TESTS),$(PYTHON) $(PARALLEL_PYTEST) $(CHANGED_PYTHON_TESTS))
 
@@ -106,7 +108,7 @@ test-regression: dependencies build ## Run the real-process tests of fixed bugs 
 	$(PYTHON) $(PARALLEL_PYTEST) -m 'not slow' $(LOAD_TEST_DIRECTORIES)
 
 test-slow: dependencies build ## Run the tests that take minutes, many nodes or a large load
-	cmake --build build/release --parallel $(JOBS) --target fault_shim
+	cmake --build build/release --parallel $(JOBS) --target fault_shim snapknn_next
 	$(PYTHON) -m pytest --numprocesses $(LARGE_TEST_JOBS) -m slow --timeout 3600
 
 client-tools:
@@ -133,6 +135,17 @@ test-planted-bugs: dependencies ## Check that the fault scenarios detect deliber
 test-faults: dependencies build ## Run the whole fault matrix, or those scenarios that match SCENARIOS
 	cmake --build build/release --parallel $(JOBS) --target fault_shim
 	SNAPKNN_FAULT_MATRIX=full $(PYTHON) -m pytest --numprocesses $(LARGE_TEST_JOBS) tests/fault/test_faults.py -k '$(SCENARIOS)'
+
+test-upgrade: dependencies build ## Roll loaded clusters of 4 and 66 nodes from the commit PREVIOUS to this build and back
+ifeq ($(PREVIOUS),)
+	cmake --build build/release --parallel $(JOBS) --target snapknn_next
+else
+	rm -rf build/previous && mkdir build/previous
+	git archive $(PREVIOUS) | tar --extract --directory build/previous
+	$(MAKE) --directory build/previous build
+endif
+	$(if $(PREVIOUS),SNAPKNN_PREVIOUS_BINARY=build/previous/build/release/snapknn) \
+	  $(PYTHON) -m pytest --timeout 3600 tests/compatibility/test_rolling_upgrade.py
 
 test-etcd-upgrade: dependencies build ## Upgrade metadata members from Debian 12's etcd to Debian 13's (downloads both)
 	tools/download-etcd bookworm

@@ -93,6 +93,17 @@ void RunReplan(client::Client& client, const OperatorFlags&) {
   fmt::print("the replan is requested, and runs between rounds\n");
 }
 
+void RunFinalize(client::Client& client, const OperatorFlags&) {
+  const uint32_t old_version = client.GetStatus().cluster_version();
+  pb::AdminRequest request;
+  request.set_finalize_upgrade(true);
+  client.RunAdminAction(request);
+  const uint32_t version = client.GetStatus().cluster_version();
+  version == old_version
+      ? fmt::print("the cluster version stays {}: no node supports a higher one\n", version)
+      : fmt::print("the cluster version is now {}\n", version);
+}
+
 void RunSet(client::Client& client, const OperatorFlags& flags) {
   pb::AdminRequest request;
   request.set_snapshot_interval_ms(flags.snapshot_interval.count());
@@ -134,6 +145,12 @@ void AddOperatorCommands(CLI::App& app) {
   command->add_option("NODE", flags->node_name, "The node's name")->required();
 
   add_command("replan", "Request a new partition of the vector space", RunReplan);
+
+  CLI::App& upgrade = *app.add_subcommand("upgrade", "Complete a rolling upgrade")->require_subcommand(1);
+  AddClientCommand(
+      upgrade, "finalize",
+      "Raise the cluster version once every node runs the new release. No node can then roll back", flags,
+      RunFinalize);
 
   command = add_command("set", "Change a setting of the running cluster, durably", RunSet);
   AddDurationFlag(*command, "--snapshot-interval", flags->snapshot_interval,

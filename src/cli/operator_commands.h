@@ -1,4 +1,5 @@
-// The commands that inspect and administer a running cluster: status, verify, drain, undrain, replan and set.
+// The commands that inspect and administer a running cluster: status, verify, drain, undrain, replan,
+// upgrade and set.
 #pragma once
 
 #include <CLI/App.hpp>

@@ -44,6 +44,17 @@ std::string FormatUsage(uint64_t used_bytes, uint64_t limit_bytes) {
   return limit_bytes == 0 ? text : text + " of " + FormatByteCount(static_cast<double>(limit_bytes));
 }
 
+std::string FormatClusterVersion(const pb::ClusterStatus& status) {
+  const auto upgraded_count = std::ranges::count_if(status.nodes(), [&](const pb::NodeStatus& node) {
+    return node.max_cluster_version() > status.cluster_version();
+  });
+  if (upgraded_count == 0) return std::to_string(status.cluster_version());
+  return fmt::format(
+      "{}; {} of {} nodes support the next one{}", status.cluster_version(), upgraded_count,
+      status.nodes_size(),
+      upgraded_count == status.nodes_size() ? ", so `snapknn upgrade finalize` can raise it" : "");
+}
+
 std::string FormatSummary(const pb::ClusterStatus& status) {
   const pb::SnapshotRecord& record = status.snapshot();
   const uint64_t interval_ms = status.snapshot_interval_ms();
@@ -64,7 +75,8 @@ std::string FormatSummary(const pb::ClusterStatus& status) {
                    std::ranges::count(status.nodes(), "live", &pb::NodeStatus::state), status.nodes_size(),
                    status.shard_count(), record.region_count(), status.under_replicated_segment_count())},
       {"Coordinator:",
-       fmt::format("{}, epoch {}, phase {}", status.coordinator(), status.epoch(), status.phase())}};
+       fmt::format("{}, epoch {}, phase {}", status.coordinator(), status.epoch(), status.phase())},
+      {"Cluster version:", FormatClusterVersion(status)}};
   if (status.has_memory_headroom_bytes())
     rows.push_back(
         {"Memory:", FormatCapacity(status.memory_capacity_used(), status.memory_headroom_bytes())});

@@ -40,6 +40,17 @@ TEST(StatusTextTest, ShowsUnpublishedWritesWithoutABacklog) {
   EXPECT_THAT(FormatStatus(status), testing::Not(testing::HasSubstr("Unpublished")));
 }
 
+TEST(StatusTextTest, NamesTheFinalizationOnceEveryNodeSupportsIt) {
+  pb::ClusterStatus status;
+  status.set_cluster_version(7);
+  status.add_nodes()->set_max_cluster_version(7);
+  EXPECT_THAT(FormatStatus(status), testing::ContainsRegex("Cluster version: +7\n"));
+  status.add_nodes()->set_max_cluster_version(8);
+  EXPECT_THAT(FormatStatus(status), testing::HasSubstr("7; 1 of 2 nodes support the next one\n"));
+  status.mutable_nodes(0)->set_max_cluster_version(8);
+  EXPECT_THAT(FormatStatus(status), testing::HasSubstr("`snapknn upgrade finalize` can raise it"));
+}
+
 TEST(StatusTextTest, ShowsVersionsSpilledBytesAndMetadataMembers) {
   pb::ClusterStatus status;
   pb::NodeStatus& node = *status.add_nodes();

@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "coordinator/log/snapshot_history.h"
+#include "coordinator/membership/cluster_version.h"
 #include "coordinator/placement/placement.h"
 #include "coordinator/state/change_log.h"
 #include "coordinator/status.h"
@@ -47,7 +48,8 @@ Task<> Coordinator::LoadState() {
   // If the renewal succeeds, no other coordinator has changed what was read.
   co_await session_.RenewLease();
   co_await session_.VerifyRows(values, term_.GetTimeSlicer());
-  if (state_.head.format_version() < kMetadataFormatVersion)
+  const uint32_t min_version = rpc_.GetVersionGate().GetSupportedVersions().min;
+  if (state_.head.format_version() < min_version)
     co_await upgrade_gate_.WaitForMajority(state_.FindPlacement(values).value_or(pb::Placement()),
                                            state_.head.format_version());
   co_await state_.LoadValues(std::move(values), term_.GetTimeSlicer());
@@ -55,7 +57,7 @@ Task<> Coordinator::LoadState() {
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     if (state_.head.format_version() < 4 && state_.head.last_position() > 0)
       transaction.head.set_may_hold_replay(true);
-    transaction.head.set_format_version(kMetadataFormatVersion);
+    transaction.head.set_format_version(std::max(state_.head.format_version(), min_version));
     transaction.head.mutable_revision()->set_term_nonce(term_.GetRuntime().GetRandom());
     pb::TermHistory term_history =
         state_.term_history.rows.empty() ? pb::TermHistory() : state_.term_history.rows.at(0);
@@ -260,6 +262,9 @@ void Coordinator::CheckHeartbeat(const pb::HeartbeatRequest& request) {
       request.revision().cluster_id() != state_.head.revision().cluster_id()) {
     throw Error(ErrorCode::kInvalid, "the data directory belongs to another cluster than the metadata");
   }
+  // Without the lease, a newer coordinator may have raised the version.
+  if (session_.HasLease())
+    RequireSupportedVersion(rpc::GetSupportedVersions(request.member()), state_.head.format_version());
   CheckSchema(request.schema(), CreateSchema(term_.GetConfig()));
   if (!membership_.IsRetired(request.member()))
     capacity_.RequireMemoryToJoin(request.member().name(), request.usage().memory_limit_bytes());
@@ -275,7 +280,7 @@ void Coordinator::CheckHeartbeat(const pb::HeartbeatRequest& request) {
 }
 
 pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& request) {
-  upgrade_gate_.CheckHeartbeat(request.member().name());
+  upgrade_gate_.CheckHeartbeat(request.member());
   // Heartbeats count even while the metadata store is down, so that its outage evicts no node.
   if (!is_confirmed_) RequireLease();
   CheckHeartbeat(request);
@@ -439,9 +444,15 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
                                    Duration(request.fence().heartbeat_time_ns()));
   } else if (request.has_advance()) {
     co_await AdvanceCounters(request.advance());
-  } else {
+  } else if (request.has_finalize_upgrade()) {
+    co_await term_.CommitTransaction([&](Transaction& transaction) {
+      FinalizeUpgrade(membership_, rpc_.GetVersionGate().GetSupportedVersions(), transaction.head);
+    });
+  } else if (request.has_replan()) {
     replanner_.RequestPlan();
     term_.GetChangeSignal().NotifyAll();
+  } else {
+    throw Error(ErrorCode::kInvalid, "the coordinator's release does not know this action");
   }
   co_await term_.WaitForStoredRevision(ErrorCode::kTryAgain);
   co_return pb::Empty();

@@ -238,6 +238,8 @@ class OldCluster {
       if (!cluster_.coordinator) continue;
       pb::HeartbeatRequest request;
       *request.mutable_member() = members_[node];
+      request.mutable_member()->set_min_cluster_version(GetCurrentRelease().cluster_versions.min);
+      request.mutable_member()->set_max_cluster_version(GetCurrentRelease().cluster_versions.max);
       *request.mutable_schema() = cluster_.placement.schema();
       request.set_sequence(sequence);
       request.set_unix_time_ms(runtime_.GetUnixTimeMs());

@@ -58,6 +58,7 @@ pb::ClusterStatus StatusReporter::DescribeCluster() const {
 void StatusReporter::DescribeSettings(pb::ClusterStatus& status) const {
   const ClusterConfig& config = term_.GetConfig();
   status.set_cluster_id(fmt::format("{:016x}", state_.head.revision().cluster_id()));
+  status.set_cluster_version(state_.head.format_version());
   status.set_dimension(config.space.dimension);
   status.set_k(config.k);
   status.set_metric(std::string(GetMetricName(config.space.metric)));
@@ -146,6 +147,7 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
     entry.set_endpoint(record.member.endpoint());
     entry.set_http_endpoint(record.member.http_endpoint());
     entry.set_failure_domain(record.member.failure_domain());
+    entry.set_max_cluster_version(record.member.max_cluster_version());
     entry.set_primary_shard_count(shard_counts[node]);
     entry.set_state(is_running ? GetNodeState(record.member, placed) : "down");
     if (entry.state() == "live" && state_.topology->AwaitsPartitions(node)) entry.set_state("joining");

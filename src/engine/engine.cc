@@ -186,6 +186,8 @@ std::vector<PendingSegment> Engine::DispatchStep(StepContext& context, const pb:
       for (const uint32_t shard : request.commit().checkpoint_shards())
         checkpoint_readers_.emplace_back(shards_.at(shard), checkpoint_round_);
       break;
+    case pb::StepRequest::STEP_NOT_SET:
+      throw Error(ErrorCode::kInvalid, "the release of {} does not know this step", node_name_);
     default:
       SNAPKNN_CHECK(round_ != nullptr);
       return round_->RunStep(context, request);

@@ -16,6 +16,10 @@ Frame CreateHello(Channel channel, const Identity& identity) {
   return {header, std::move(payload)};
 }
 
+ErrorCode DecodeErrorCode(uint8_t code) {
+  return code <= static_cast<uint8_t>(ErrorCode::kStorage) ? ErrorCode{code} : ErrorCode::kUnreachable;
+}
+
 std::optional<Frame> FrameParser::Parse(std::string_view& input) {
   if (input.empty()) return std::nullopt;
   if (header_byte_count_ < sizeof(FrameHeader)) {
@@ -45,9 +49,7 @@ void FrameParser::ValidateHeader() const {
                 header.version, kPeerProtocolVersion);
   }
   const bool is_valid_hello = header.type == FrameType::kHello && header.code < kChannelCount;
-  const bool is_valid_error = header.type == FrameType::kError &&
-                              header.code >= static_cast<uint8_t>(ErrorCode::kInvalid) &&
-                              header.code <= static_cast<uint8_t>(ErrorCode::kStorage);
+  const bool is_valid_error = header.type == FrameType::kError && header.code != 0;
   const bool is_message =
       header.type == FrameType::kRequest || header.type == FrameType::kReply || is_valid_error;
   if (has_hello_ ? !is_message : !is_valid_hello) {

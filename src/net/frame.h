@@ -11,14 +11,15 @@
 #include <string>
 #include <string_view>
 
+#include "base/error.h"
 #include "net/buffers.h"
 #include "net/transport.h"
 
 namespace snapknn::net {
 
-// Nodes communicate only if their versions are equal. Raise it for an incompatible change to the frames or to
-// the messages that they carry.
-constexpr uint16_t kPeerProtocolVersion = 7;
+// Nodes communicate only if their versions are equal, so this value, the header and the hello must never
+// change again. The cluster version governs everything else (protocol/release.h).
+constexpr uint16_t kPeerProtocolVersion = 8;
 
 enum class FrameType : uint8_t { kHello = 0, kRequest = 1, kReply = 2, kError = 3 };
 
@@ -37,6 +38,9 @@ struct Frame {
 };
 
 Frame CreateHello(Channel channel, const Identity& identity);
+
+// A code that this release does not know becomes kUnreachable, which promises nothing about the call.
+ErrorCode DecodeErrorCode(uint8_t code);
 
 class FrameParser {
  public:

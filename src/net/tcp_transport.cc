@@ -124,7 +124,7 @@ void TcpTransport::HandleFrame(PeerConnection& connection, Frame frame) {
         });
   } else if (const Callback<std::string> callback = TakeCallback(call)) {
     if (frame.header.type == FrameType::kReply) return callback(std::move(frame.payload));
-    callback(Error(static_cast<ErrorCode>(frame.header.code), "{}", frame.payload));
+    callback(Error(DecodeErrorCode(frame.header.code), "{}", frame.payload));
   }
 }
 

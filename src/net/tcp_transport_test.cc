@@ -325,9 +325,17 @@ TEST(FrameParserTest, RefusesBadHeaders) {
   EXPECT_THAT(GetParseError({newer_hello}), HasSubstr("version is 999"));
   EXPECT_THAT(GetParseError({{.type = FrameType::kRequest}}), HasSubstr("not a snapknn peer port"));
   EXPECT_THAT(GetParseError({hello, hello}), HasSubstr("unexpected frame"));
-  EXPECT_THAT(GetParseError({hello, {.type = FrameType::kError, .code = 99}}), HasSubstr("unexpected frame"));
+  EXPECT_THAT(GetParseError({hello, {.type = FrameType::kError, .code = 0}}), HasSubstr("unexpected frame"));
   EXPECT_THAT(GetParseError({hello, {.payload_size = UINT32_MAX, .type = FrameType::kReply}}),
               HasSubstr("limit"));
+}
+
+TEST(FrameParserTest, TreatsAnErrorCodeOfANewerReleaseAsAnUnknownOutcome) {
+  FrameHeader hello = CreateHello(Channel::kBulk, {}).header;
+  hello.payload_size = 0;
+  EXPECT_EQ(GetParseError({hello, {.type = FrameType::kError, .code = 99}}), "");
+  EXPECT_EQ(DecodeErrorCode(99), ErrorCode::kUnreachable);
+  EXPECT_EQ(DecodeErrorCode(8), ErrorCode::kStorage);
 }
 
 TEST(PayloadBufferTest, CapacityFollowsTheReceivedBytes) {

@@ -35,6 +35,8 @@ CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment env
   member.set_http_endpoint(options.http_endpoint);
   member.set_failure_domain(options.failure_domain);
   member.set_incarnation(rpc_.GetSelf().incarnation);
+  member.set_min_cluster_version(options.release.cluster_versions.min);
+  member.set_max_cluster_version(options.release.cluster_versions.max);
   coordinator::ServeWitness(rpc_, environment.metadata.GetWitness(), member.incarnation());
   *heartbeat_.mutable_schema() = coordinator::CreateSchema(options.config);
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "coordinator/membership/cluster_version.h"
 
 namespace snapknn::node {
 
@@ -80,11 +81,10 @@ Task<> Election::RunElections() {
 }
 
 void Election::BindToCluster(const pb::Head& head) {
-  if (head.format_version() == 0 || head.format_version() > coordinator::kMetadataFormatVersion) {
-    throw Error(ErrorCode::kInvalid,
-                "the metadata has format version {}, but this release reads versions 1 to {}",
-                head.format_version(), coordinator::kMetadataFormatVersion);
-  }
+  // An older version may be that of a cluster whose nodes were all stopped for an upgrade.
+  const VersionRange versions = dependencies_.rpc.GetVersionGate().GetSupportedVersions();
+  if (head.format_version() == 0 || head.format_version() > versions.max)
+    coordinator::RequireSupportedVersion(versions, head.format_version());
   directory_.BindToCluster(head.revision().cluster_id(), dependencies_.revision_file.GetRevision());
   dependencies_.metadata.GetWitness().SetClusterId(head.revision().cluster_id());
   dependencies_.rpc.SetClusterId(head.revision().cluster_id());
@@ -151,7 +151,8 @@ bool Election::IsCandidacyDue(const pb::Head& head) const {
   // No peer is known to reach a new process, so the members that have survived the coordinator go first.
   if (!head_bytes_->empty() && !link_.WasEverConnected()) {
     // Members of an earlier release may be running, and any of them must get the chance to go first.
-    const bool is_upgrade = head.format_version() < coordinator::kMetadataFormatVersion;
+    const bool is_upgrade =
+        head.format_version() < dependencies_.rpc.GetVersionGate().GetSupportedVersions().min;
     due_time += dependencies_.config.failure_timeout / (is_upgrade ? 1 : 3);
   }
   if (link_.IsImpaired() || link_.HasAddressConflict()) due_time += dependencies_.config.failure_timeout;
@@ -166,10 +167,12 @@ Task<> Election::BecomeCoordinator(pb::Head head) {
   Runtime& runtime = dependencies_.runtime;
   const Duration failure_timeout = dependencies_.config.failure_timeout;
   const coordinator::PreviousTerm previous{head, head_time_};
-  // An older format stays until the coordinator has passed its UpgradeGate.
+  head.DiscardUnknownFields();  // As in Transaction::PutRow.
+  // A new cluster starts finalized. An unsupported version stays until the coordinator has passed its
+  // UpgradeGate.
   if (head_bytes_->empty()) {
     head.mutable_revision()->set_cluster_id(runtime.GetRandom());
-    head.set_format_version(coordinator::kMetadataFormatVersion);
+    head.set_format_version(dependencies_.rpc.GetVersionGate().GetSupportedVersions().max);
   }
   head.set_renewal_count(head.renewal_count() + 1);
   const net::Destination& self = dependencies_.rpc.GetSelf();

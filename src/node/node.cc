@@ -64,6 +64,11 @@ class ClusterNode : public Node {
   Task<Readiness> GetReadiness() override { return readiness_.GetReadiness(); }
 
   void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, RequestOrigin origin) override {
+    if (auto requirement = rpc_.GetVersionGate().FindInactiveField(request)) {
+      return SpawnTask(runtime_, [this, requirement, callback = std::move(callback)]() -> Task<> {
+        callback((co_await CatchError(RefuseRequest(*requirement))).value());
+      });
+    }
     writes_.StartWrite(std::move(request), std::move(callback), DateOrigin(std::move(origin)));
   }
 
@@ -231,6 +236,8 @@ class ClusterNode : public Node {
 
   Task<> RunAdminAction(pb::AdminRequest request, RequestOrigin origin) override {
     origin = DateOrigin(std::move(origin));
+    if (auto requirement = rpc_.GetVersionGate().FindInactiveField(request))
+      co_await RefuseRequest(*requirement);
     // If the client still waits after this heartbeat, any later action of that client has a later heartbeat.
     co_await RefreshPublication();
     const Duration now = RequireRecentRequest(origin, {.grace_period = 0s});
@@ -253,6 +260,17 @@ class ClusterNode : public Node {
   RequestOrigin DateOrigin(RequestOrigin origin) const {
     if (!origin.arrival_time) origin.arrival_time = runtime_.GetMonotonicTime();
     return origin;
+  }
+
+  // Always throws. The request is invalid unless a finalization has yet to reach this node.
+  Task<> RefuseRequest(rpc::VersionGate::Requirement requirement) {
+    co_await RefreshPublication();
+    const uint32_t version = engine_.GetPublication().cluster_version();
+    if (version >= requirement.version) throw rpc_.GetVersionGate().CreateError(requirement);
+    throw Error(ErrorCode::kInvalid,
+                "{} needs cluster version {}, but the cluster has version {}: upgrade every node, and run "
+                "`snapknn upgrade finalize`",
+                requirement.name, requirement.version, version);
   }
 
   // Returns the time of the check.
@@ -340,7 +358,8 @@ class ClusterNode : public Node {
   rpc::Rpc rpc_{runtime_,
                 environment_.transport,
                 {options_.peer_address, options_.name, runtime_.GetRandom() | 1},
-                failure_timeout_};
+                failure_timeout_,
+                options_.release};
   rpc::StepForwarder step_forwarder_{runtime_, rpc_};
   DataDirectory directory_{environment_.file_system};
   segments::SegmentStore store_{runtime_, directory_, rpc_, options_.tuning};

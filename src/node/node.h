@@ -9,6 +9,7 @@
 #include "metadata/metadata_store.h"
 #include "net/transport.h"
 #include "node/service.h"
+#include "protocol/release.h"
 #include "protocol/tuning.h"
 #include "row_store/row_cache.h"
 
@@ -22,6 +23,7 @@ struct NodeOptions {
   std::string failure_domain;
   ClusterConfig config;
   Tuning tuning;
+  Release release = GetCurrentRelease();
 };
 
 struct NodeEnvironment {

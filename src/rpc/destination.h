@@ -3,6 +3,7 @@
 
 #include "net/identity.h"
 #include "protocol/peer.pb.h"
+#include "protocol/release.h"
 
 namespace snapknn::rpc {
 
@@ -25,6 +26,10 @@ inline pb::Destination EncodeDestination(const net::Destination& destination) {
   message.set_name(destination.name);
   message.set_incarnation(destination.incarnation);
   return message;
+}
+
+inline VersionRange GetSupportedVersions(const pb::Member& process) {
+  return {process.min_cluster_version(), process.max_cluster_version()};
 }
 
 }  // namespace snapknn::rpc

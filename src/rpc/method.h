@@ -1,4 +1,5 @@
-// The calls between nodes. The values are part of the peer protocol.
+// The calls between nodes. The values are part of the peer protocol, and a new one needs an entry in
+// Release::method_versions.
 #pragma once
 
 #include <cstdint>

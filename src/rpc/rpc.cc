@@ -33,8 +33,13 @@ net::Channel GetChannel(Method method) {
 
 }  // namespace
 
-Rpc::Rpc(Runtime& runtime, net::Transport& transport, net::Destination self, Duration failure_timeout)
-    : runtime_(runtime), transport_(transport), self_(std::move(self)), failure_timeout_(failure_timeout) {
+Rpc::Rpc(Runtime& runtime, net::Transport& transport, net::Destination self, Duration failure_timeout,
+         const Release& release)
+    : runtime_(runtime),
+      transport_(transport),
+      self_(std::move(self)),
+      failure_timeout_(failure_timeout),
+      version_gate_(release) {
   SetClusterId(0);
   transport_.SetHandler([this](uint8_t method, std::string request, Callback<std::string> reply) {
     DispatchRequest(static_cast<Method>(method), std::move(request), std::move(reply));
@@ -59,6 +64,7 @@ uint64_t Rpc::CountUnsentReplyBytes(Method method) const {
 }
 
 void Rpc::ObservePlacement(const pb::Placement& placement) {
+  version_gate_.ObserveVersion(placement.cluster_version());
   for (const pb::Member& member : placement.members()) {
     const net::Destination current = GetDestination(member);
     const net::Destination previous = std::exchange(members_[member.name()], current);
@@ -105,6 +111,7 @@ void Rpc::ServeBytes(Method method, std::function<Task<std::string>(std::string)
 
 Task<std::string> Rpc::CallBytes(net::Destination destination, Method method, SharedBytes request,
                                  CallOptions options) {
+  version_gate_.RequireMethod(method);
   struct State {
     Signal changed;
     std::optional<Result<std::string>> result;

@@ -9,6 +9,7 @@
 #include "protocol/records.h"
 #include "rpc/destination.h"
 #include "rpc/method.h"
+#include "rpc/version_gate.h"
 
 namespace snapknn::rpc {
 
@@ -19,10 +20,13 @@ struct CallOptions {
 
 class Rpc {
  public:
-  Rpc(Runtime& runtime, net::Transport& transport, net::Destination self, Duration failure_timeout);
+  Rpc(Runtime& runtime, net::Transport& transport, net::Destination self, Duration failure_timeout,
+      const Release& release = GetCurrentRelease());
 
   // Returns how other nodes call this process.
   const net::Destination& GetSelf() const { return self_; }
+  // ObservePlacement sets its active version.
+  const VersionGate& GetVersionGate() const { return version_gate_; }
   // From now on, this process exchanges calls with the nodes of `cluster_id`, and with no others.
   void SetClusterId(uint64_t cluster_id);
 
@@ -54,7 +58,7 @@ class Rpc {
     });
   }
 
-  // Throws the handler's Error, or Error(kUnreachable).
+  // Throws the handler's Error, Error(kUnreachable), or the error of VersionGate::RequireMethod.
   Task<std::string> CallBytes(net::Destination destination, Method method, SharedBytes request,
                               CallOptions options);
 
@@ -77,6 +81,7 @@ class Rpc {
   net::Transport& transport_;
   const net::Destination self_;
   Duration failure_timeout_;
+  VersionGate version_gate_;
   std::map<std::string, net::Destination> members_;  // As last observed, by name.
   std::map<Method, std::function<void(std::string, Callback<std::string>)>> handlers_;
 };

@@ -28,9 +28,12 @@ FLAGS = ["--shard-count", 6, "--region-count", 2]
 TOKEN = "unpublished"
 # The history of each archive extends that of the one before it.
 # The binary that wrote "0.3.0-runs" had Tuning::max_unpacked_segment_count = 40, so it wrote delta runs.
-ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0", "0.3.0", "0.3.0-runs", "0.4.0", "0.5.0"]
+# A development build of 0.6.0 wrote "format-6".
+ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0", "0.3.0", "0.3.0-runs", "0.4.0", "0.5.0", "format-6"]
 TOKEN_REVISION, FEED_REVISION, ERASURE_REVISION, DELTA_RUN_REVISION = 1, 2, 3, 4
-PACKED_COMPACTION_REVISION = 6
+PACKED_COMPACTION_REVISION, BITMAP_REVISION = 6, 7
+# These have a short --erase-timeout, under which no change record is a bitmap.
+COMPACTED_ARCHIVE_NAMES = {"0.5.0"}
 ERASE_TIMEOUT_S = 10
 
 
@@ -92,7 +95,7 @@ def list_offsets(client):
 
 def write_archive(path, directory):
     history, last_write = create_history(get_revision(path))
-    has_packed_compactions = get_revision(path) >= PACKED_COMPACTION_REVISION
+    has_packed_compactions = ARCHIVE_NAMES[get_revision(path)] in COMPACTED_ARCHIVE_NAMES
     flags = [*FLAGS, "--erase-timeout", f"{ERASE_TIMEOUT_S}s"] if has_packed_compactions else FLAGS
     with closing(Cluster(directory / "cluster", flags=flags, **SETTINGS)) as cluster:
         cluster.start()
@@ -149,6 +152,9 @@ def check_archive(path, directory):
         if revision >= FEED_REVISION:
             assert list_offsets(checked.get_client()) == [2, 2]
             assert checked.check_changes(len(history))
+        if revision >= BITMAP_REVISION:
+            for snapshot in range(1, len(history)):
+                checked.check_changes(snapshot)
         # Versions 1 and 2 kept the IDs of deleted users, so the first erasure pass is due at once.
         if revision < ERASURE_REVISION:
             wait_until_erased(cluster, [deleted_vector])

@@ -6,6 +6,8 @@ import json
 import shutil
 import threading
 
+import pytest
+
 from tests.metadata.members import (
     CLIENT_PORT,
     SUPERVISOR_PORT,
@@ -58,12 +60,13 @@ def test_member_that_cannot_poll_does_not_block_a_recovery(start_member_cluster,
             assert insert_item(host, 2) == 2
 
 
-def test_member_refuses_a_member_of_an_earlier_protocol(start_member_cluster):
+@pytest.mark.parametrize("versions", [{"version": 2, "min_version": 0}, {"version": 99, "min_version": 98}])
+def test_member_refuses_a_member_without_a_common_protocol(start_member_cluster, versions):
     members = start_member_cluster()
     wait_for_phase(members)
     state = get_state(members[2].host)
     kill_members(members)
-    with serve_state(members[2].host, state | {"version": 2}):
+    with serve_state(members[2].host, state | versions):
         members[0].start()
         wait_until(
             lambda: "not a supervisor of protocol version 3" in members[0].log_file.read_text(),

@@ -66,7 +66,8 @@ void Cluster::StartProcess(size_t machine) {
       .endpoint = fmt::format("endpoint:{}", machine),
       .failure_domain = fmt::format("domain-{}", machine % scenario_.failure_domain_count),
       .config = scenario_.config,
-      .tuning = scenario_.tuning};
+      .tuning = scenario_.tuning,
+      .release = releases_.GetRelease(machine)};
   try {
     incarnation.node =
         node::StartNode(options, {*incarnation.process, *incarnation.transport, GetDisk(machine),
@@ -119,8 +120,9 @@ void Cluster::MaintainCache(Incarnation& incarnation) {
 
 void Cluster::HandleFatalError(size_t machine, const Error& error) {
   spdlog::info("{} exits: {}", GetNodeName(machine), error.what());
-  RequireThat(allows_fatal_errors_ || GetDisk(machine).IsDetached(), "{} exits: {}", GetNodeName(machine),
-              error.what());
+  RequireThat(releases_.ReplaceRefusedRelease(machine, error) || allows_fatal_errors_ ||
+                  GetDisk(machine).IsDetached(),
+              "{} exits: {}", GetNodeName(machine), error.what());
   KillProcess(machine);
   scheduler_.ScheduleEvent(1s, [this, machine] { StartProcess(machine); });
 }

@@ -10,6 +10,7 @@
 #include "simulation/disk.h"
 #include "simulation/metadata.h"
 #include "simulation/network.h"
+#include "simulation/releases.h"
 #include "simulation/scenario.h"
 #include "simulation/scratch_file.h"
 #include "simulation/segment_audit.h"
@@ -44,6 +45,7 @@ class Cluster {
   const Scenario& GetScenario() const { return scenario_; }
   Network& GetNetwork() { return network_; }
   MetadataServer& GetMetadata() { return metadata_; }
+  Releases& GetReleases() { return releases_; }
   const SegmentAudit& GetSegmentAudit() const { return segment_audit_; }
   // Returns the process of the workload and the faults, which never fails and has true clocks.
   Process& GetClient() { return *client_; }
@@ -65,8 +67,8 @@ class Cluster {
   void StartProcess(size_t machine);
   void KillProcess(size_t machine);
   void SetPaused(size_t machine, bool is_paused);
-  // An Error out of a node's event loop is a violation, unless the node's disk is detached. After this call
-  // the node is restarted instead, as by a service manager.
+  // An Error out of a node's event loop is a violation, unless the node's disk is detached or its release is
+  // too old. After this call the node is restarted instead, as by a service manager.
   void AllowFatalErrors() { allows_fatal_errors_ = true; }
 
   // Returns the names of the files, on all machines, that contain `bytes`.
@@ -120,6 +122,7 @@ class Cluster {
   Network network_;
   MetadataServer metadata_;
   SegmentAudit segment_audit_{scheduler_, metadata_};
+  Releases releases_{metadata_};
   MachineConditions client_conditions_;
   std::deque<Machine> machines_;
   std::set<size_t> active_machines_;

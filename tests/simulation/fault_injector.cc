@@ -200,6 +200,9 @@ Task<> FaultInjector::InjectFault(Fault fault, size_t target) {
           is_first_variant ? metadata.failure_probability : metadata.stale_read_probability,
           random_.DrawOneOf({0.1, 0.5}));
       break;
+    case Fault::kUpgrade:
+      co_await UpgradeCluster();
+      break;
     case Fault::kAddNode:
       if (cluster_.GetMachines().size() < kMaxMachineCount && client_.GetLastStatus().nodes_size() > 0)
         cluster_.AddMachine();
@@ -445,6 +448,37 @@ Task<> FaultInjector::BlockCalls(size_t machine) {
   if (random_.DrawBool(0.3)) co_await StopProcess(machine, Fault::kKill, random_.DrawDuration(1ms, 5s));
   co_await WaitFaultDuration();
   cluster_.GetNetwork().UnblockCalls(machine);
+}
+
+Task<> FaultInjector::RollMachines(uint32_t version, bool rolls_all) {
+  std::vector<size_t> machines(cluster_.GetMachines().begin(), cluster_.GetMachines().end());
+  random_.ShuffleElements(machines);
+  if (!rolls_all) machines.resize(1 + random_.DrawIndex(machines.size()));
+  for (const size_t machine : machines) {
+    const uint32_t old_version = cluster_.GetReleases().GetRelease(machine).cluster_versions.max;
+    if (tasks_.IsStopping() || old_version == version) continue;
+    if (version < old_version) CountProbe("fault.release_rolled_back");
+    cluster_.GetReleases().InstallRelease(machine, CreateRelease(version));
+    co_await StopProcess(machine, random_.DrawOneOf({Fault::kKill, Fault::kGracefulStop}), 10ms);
+    co_await tasks_.SleepUnlessStopping(random_.DrawDuration(1ms, scenario_.config.failure_timeout / 2));
+  }
+}
+
+// The attempts to finalize may overlap a rollback, so that an old release starts during one or after it.
+Task<> FaultInjector::UpgradeCluster() {
+  const uint32_t version = client_.GetLastStatus().cluster_version();
+  if (version == 0) co_return;
+  co_await RollMachines(version + 1, random_.DrawBool(0.8));
+  co_await RunConcurrently(cluster_.GetClient(), random_.DrawInteger(1, 2), [&](size_t task) -> Task<> {
+    co_await tasks_.SleepUnlessStopping(random_.DrawDuration(1ms, scenario_.config.failure_timeout));
+    if (task == 1) co_return co_await RollMachines(version, random_.DrawBool());
+    pb::AdminRequest request;
+    request.set_finalize_upgrade(true);
+    for (int attempt = 0; attempt < 5 && !tasks_.IsStopping(); ++attempt) {
+      if (co_await client_.RunAdminAction(cluster_.DrawMachine(), request)) co_return;
+      co_await tasks_.SleepUnlessStopping(scenario_.config.failure_timeout / 2);
+    }
+  });
 }
 
 // As an operator would: request the drain, wait until the status calls the node drained, then discard the

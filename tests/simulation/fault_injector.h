@@ -43,6 +43,9 @@ class FaultInjector {
   Task<> RedirectAddress(size_t machine);
   Task<> StartWithDuplicateAddress(size_t machine);
   Task<> BlockCalls(size_t machine);
+  // Restarts all machines, or some of them, with the release that adds `version`.
+  Task<> RollMachines(uint32_t version, bool rolls_all);
+  Task<> UpgradeCluster();
   Task<> DrainNode(size_t machine);
   // Sends `request` until it is accepted, and then waits for a status that satisfies `is_done`.
   Task<> CompleteAdminAction(pb::AdminRequest request, std::function<bool(const pb::ClusterStatus&)> is_done);

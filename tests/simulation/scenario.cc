@@ -36,6 +36,7 @@ constexpr std::array<std::string_view, kFaultCount> kFaultNames = {"kill",
                                                                    "wrong_wall_clock",
                                                                    "metadata_outage",
                                                                    "flaky_metadata",
+                                                                   "upgrade",
                                                                    "add_node",
                                                                    "drain_node",
                                                                    "replan"};

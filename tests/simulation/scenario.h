@@ -49,6 +49,7 @@ enum class Fault : uint8_t {
   kWrongWallClock,
   kMetadataOutage,
   kFlakyMetadata,
+  kUpgrade,
   kAddNode,
   kDrainNode,
   kReplan,

@@ -197,6 +197,10 @@ bool Membership::IsRetired(const pb::Member& process) const {
 }
 
 bool Membership::IsSendingHeartbeats(const NodeRecord& record) const {
+  // Its last heartbeat may have arrived while the version was being raised. The next one is refused.
+  if (record.has_heartbeat &&
+      !rpc::GetSupportedVersions(record.member).Contains(state_.head.format_version()))
+    return false;
   return record.member.incarnation() != 0 && !record.is_leaving &&
          term_.GetTime() - record.last_heartbeat < failure_timeout_;
 }

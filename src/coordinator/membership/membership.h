@@ -69,6 +69,7 @@ class Membership {
   // Returns whether the process keeps trying to join with the peer address of another node.
   bool HasAddressConflict(const NodeRecord& record) const;
   bool IsLive(const pb::Member& process) const;
+  bool IsMember(const pb::Member& process) const;
   bool IsCoordinator(const pb::Member& process) const {
     return process.incarnation() == state_.head.coordinator_incarnation();
   }
@@ -136,7 +137,6 @@ class Membership {
   // Returns whether one more node may be quarantined only for being slower than the others.
   bool CanSpareSlowNode() const;
   void ShortenPreviousCoordinatorTimeout();
-  bool IsMember(const pb::Member& process) const;
   const pb::Member* FindPlacedMember(const std::string& name) const;
   std::vector<std::string> ListMemberNames() const;
 

@@ -150,6 +150,7 @@ std::vector<rpc::NodeId> EpochStarter::ListRetirableNodes() const {
 }
 
 bool EpochStarter::IsPlacementOutdated() {
+  if (state_.topology->GetPlacement().cluster_version() != state_.head.format_version()) return true;
   if (has_new_drain_ || replanner_.CanMoveShards(mover_.IsMoveComplete()) || membership_.HasJoiningNode() ||
       shard_moves_.IsSwitchDue(*state_.topology, term_.GetTime(), membership_.GetHeartbeatInterval())) {
     return true;
@@ -240,6 +241,7 @@ void EpochStarter::BuildPlacement(Transaction& transaction) {
   const bool is_new = !state_.topology;
   pb::Placement placement = is_new ? CreatePlacement(term_.GetConfig()) : state_.topology->GetPlacement();
   placement.set_epoch(placement.epoch() + 1);
+  placement.set_cluster_version(state_.head.format_version());
   std::vector<pb::Member> responsive = membership_.ListResponsiveMembers();
   for (const rpc::NodeId node : is_new ? std::vector<rpc::NodeId>() : ListRetirableNodes()) {
     CountProbe("node_retired");

@@ -13,7 +13,6 @@
 
 namespace snapknn::coordinator {
 
-constexpr uint32_t kMetadataFormatVersion = 6;
 // Tokens and changes are kept for the promised 10 minutes, plus a margin for clock rates.
 constexpr Duration kRetentionPeriod = 11min;
 
@@ -131,6 +130,8 @@ class Transaction {
 
   template <typename Message>
   void PutRow(const Table<Message>& table, uint64_t key, Message message) {
+    // This release cannot keep a newer release's fields up to date, and that release would trust them.
+    message.DiscardUnknownFields();
     segment_count_ += ClusterState::CountSegments(message);
     changes_.puts.push_back({FormatKey(table.prefix, key), message.SerializeAsString()});
     if (!table.rows.contains(key)) ToggleKey(changes_.puts.back().key);

@@ -9,6 +9,7 @@ void StepCaller::EndEpoch() {
 }
 
 void StepCaller::AddHeader(pb::StepRequest& request) const {
+  rpc_.GetVersionGate().RequireFields(request);
   request.set_epoch(state_.topology->GetEpoch());
   *request.mutable_publication() = state_.GetPublication();
   request.set_list_length(GetListLength(term_.GetConfig()));

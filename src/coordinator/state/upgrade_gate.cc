@@ -16,9 +16,10 @@ Task<> UpgradeGate::WaitForMajority(const pb::Placement& placement, uint32_t for
   member_count_ = 0;
 }
 
-void UpgradeGate::CheckHeartbeat(const std::string& name) {
+void UpgradeGate::CheckHeartbeat(const pb::Member& process) {
   if (member_count_ == 0) return;
-  if (missing_names_.erase(name) > 0) term_.GetChangeSignal().NotifyAll();
+  if (process.min_cluster_version() > format_version_ && missing_names_.erase(process.name()) > 0)
+    term_.GetChangeSignal().NotifyAll();
   throw CreateWaitError();
 }
 

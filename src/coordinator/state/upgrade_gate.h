@@ -1,5 +1,6 @@
-// Earlier releases refuse metadata of a newer format for good. So a coordinator that finds an older format
-// writes nothing but its lease until a majority of the members has reached it, which takes its own release.
+// The upgrade by a stop of all nodes. Earlier releases refuse a newer cluster version for good. So a
+// coordinator that does not support the stored version writes nothing but its lease until a majority of the
+// members has reached it with releases that do not support that version either.
 #pragma once
 
 #include <set>
@@ -15,7 +16,7 @@ class UpgradeGate {
   // Throws Error(kTryAgain) unless a majority of the members of `placement` sends a heartbeat soon.
   Task<> WaitForMajority(const pb::Placement& placement, uint32_t format_version);
   // Counts the heartbeat and throws Error(kTryAgain) while WaitForMajority runs.
-  void CheckHeartbeat(const std::string& name);
+  void CheckHeartbeat(const pb::Member& process);
   // Throws the same error without a heartbeat.
   void RequireNoWait() const;
 

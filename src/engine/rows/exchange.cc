@@ -1,5 +1,6 @@
 #include "engine/rows/exchange.h"
 
+#include <bit>
 #include <cmath>
 #include <tuple>
 
@@ -24,10 +25,10 @@ constexpr double kMaxSharedRelayBytes = 64 << 20;
 
 struct MessageHeader {
   uint64_t epoch;
-  uint32_t kinds;
-  uint32_t is_spillable;
+  uint64_t kinds : 63;
+  uint64_t is_spillable : 1;
 };
-static_assert(Message::kRelayedKind < 32);
+static_assert(sizeof(MessageHeader) == 16 && kBatchKindCount <= Message::kRelayedKind);
 
 size_t GetMessageKind(const RawBatch& batch) {
   return batch.is_broadcast || !batch.destinations.empty() ? Message::kRelayedKind : batch.kind;
@@ -37,7 +38,7 @@ void AppendToMessage(std::string& message, const RawBatch& batch, uint64_t epoch
   if (message.empty()) AppendValue(message, MessageHeader{epoch});
   batch.AppendTo(message);
   auto header = LoadValue<MessageHeader>(message);
-  header.kinds |= 1U << GetMessageKind(batch);
+  header.kinds |= uint64_t{1} << GetMessageKind(batch);
   header.is_spillable |= kSpillableKinds >> batch.kind & 1;
   std::memcpy(message.data(), &header, sizeof(header));
 }
@@ -60,7 +61,7 @@ std::optional<Message> Message::TryStoreOnHeap(std::string& bytes, const BufferS
 
 Message Message::StoreBytes(std::string bytes, const BufferStore& buffers) {
   if (std::optional<Message> message = TryStoreOnHeap(bytes, buffers)) return *std::move(message);
-  const uint32_t kinds = LoadValue<MessageHeader>(bytes).kinds;
+  const uint64_t kinds = LoadValue<MessageHeader>(bytes).kinds;
   return {buffers.StoreBytes(std::move(bytes)), kinds};
 }
 
@@ -85,7 +86,7 @@ void Message::VisitBatches(size_t kind,
 // The message is in memory already, so it stays there.
 void Outbox::CloseLastMessage(Link& link) {
   if (link.open_message.empty()) return;
-  const uint32_t kinds = LoadValue<MessageHeader>(link.open_message).kinds;
+  const uint64_t kinds = LoadValue<MessageHeader>(link.open_message).kinds;
   link.messages.push_back({Buffer(ShareBytes(std::exchange(link.open_message, {}))), kinds});
 }
 
@@ -143,6 +144,7 @@ void Outbox::AppendBatch(const RawBatch& batch, Destinations next_hops) {
   std::vector<std::pair<Link*, std::string>> full_messages;
   {
     const MutexLock lock(mutex_);
+    sent_kinds_ |= uint64_t{1} << batch.kind;
     for (const rpc::NodeId node : next_hops) {
       Link& link = links_[node];
       shared_message ? link.messages.push_back(*shared_message)
@@ -169,6 +171,7 @@ std::vector<Message> Outbox::TakeLocalMessages() {
 }
 
 Task<> Outbox::DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token stop, pb::StepReply& reply) {
+  rpc.GetVersionGate().RequireBatchKinds(sent_kinds_);
   pb::SnapshotRecord& record = *reply.mutable_counters()->mutable_record();
   record.set_item_delivery_count(record.item_delivery_count() + delivery_counts_[DeliveryCounter::kItems]);
   record.set_search_delivery_count(delivery_counts_[DeliveryCounter::kSearches]);
@@ -222,9 +225,8 @@ Task<> Outbox::DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token 
 
 void Inbox::AddMessages(std::span<const Message> messages) {
   for (const Message& message : messages) {
-    for (size_t kind = 0; kind < messages_.size(); ++kind) {
-      if ((message.kinds >> kind & 1) != 0) messages_[kind].push_back(message);
-    }
+    for (uint64_t kinds = message.kinds; kinds != 0; kinds &= kinds - 1)
+      messages_[std::countr_zero(kinds)].push_back(message);
   }
 }
 

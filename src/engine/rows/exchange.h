@@ -25,7 +25,8 @@ struct Message {
   // `kind` is kRelayedKind.
   void VisitBatches(size_t kind, absl::FunctionRef<void(const RawBatch&, const SharedBytes&)> visit) const;
 
-  static constexpr size_t kRelayedKind = kBatchKindCount;
+  // It is part of the peer protocol. Bit 63 of a message's mask says that it is spillable.
+  static constexpr size_t kRelayedKind = 62;
 
   Buffer buffer;
   uint64_t kinds;  // This mask has a bit for each `kind` for which VisitBatches finds a batch.
@@ -90,7 +91,8 @@ class Outbox {
   std::vector<Message> TakeLocalMessages();
 
   // Returns once every other message is acknowledged or has failed. Records the deliveries, the recipients,
-  // the relays and the unreachable nodes in `reply`.
+  // the relays and the unreachable nodes in `reply`. Sends nothing, and throws, if the cluster version lacks
+  // a kind.
   Task<> DeliverMessages(Runtime& runtime, rpc::Rpc& rpc, std::stop_token stop, pb::StepReply& reply);
 
  private:
@@ -121,6 +123,7 @@ class Outbox {
   Mutex mutex_;
   std::map<rpc::NodeId, Link> links_;
   std::map<DeliveryCounter, uint64_t> delivery_counts_;
+  uint64_t sent_kinds_ = 0;  // It has one bit per kind.
 };
 
 // Holds the rows that have arrived and that no step has consumed.

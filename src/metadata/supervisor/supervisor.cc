@@ -18,13 +18,13 @@
 #include "metadata/supervisor/supervisor_client.h"
 #include "metadata/supervisor/supervisor_server.h"
 #include "net/tls.h"
+#include "protocol/release.h"
 
 namespace snapknn::metadata {
 namespace {
 
 namespace asio = boost::asio;
 
-constexpr uint32_t kProtocolVersion = 3;
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 250ms;
 constexpr Duration kSessionRetryDelay = 50ms;
@@ -47,7 +47,8 @@ constexpr int kStallTimeoutFactor = 25;
 
 MemberState CreateInitialState(const SupervisorConfig& config) {
   MemberState state;
-  state.set_version(kProtocolVersion);
+  state.set_version(GetCurrentRelease().supervisor_versions.max);
+  state.set_min_version(GetCurrentRelease().supervisor_versions.min);
   state.set_address(GetAdvertisedAddress(config, config.supervisor_address));
   state.mutable_members()->Assign(config.members.begin(), config.members.end());
   std::ranges::sort(*state.mutable_members());

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/etcd_files/raft_log.h"
+#include "protocol/release.h"
 
 namespace snapknn::metadata {
 namespace {
@@ -22,6 +23,11 @@ Task<MemberState> FetchMemberState(HttpConnection& connection, Duration timeout)
   options.ignore_unknown_fields = true;
   if (!google::protobuf::util::JsonStringToMessage(response.body(), &state, options).ok()) state.Clear();
   co_return state;
+}
+
+VersionRange GetProtocolVersions(const MemberState& state) {
+  return {state.min_version() == 0 ? state.version() : std::min(state.min_version(), state.version()),
+          state.version()};
 }
 
 }  // namespace
@@ -88,9 +94,10 @@ Task<MemberState> SupervisorClient::FetchState(size_t index, Duration timeout) {
     connection = std::make_unique<HttpConnection>(runtime_.GetExecutor(), net::ParseAddress(address), tls_);
   }
   MemberState state = co_await FetchMemberState(*connection, timeout);
-  if (state.version() != self_.version()) {
-    throw Error(ErrorCode::kInvalid, "{}: it is not a supervisor of protocol version {}", address,
-                self_.version());
+  if (!GetProtocolVersions(state).Overlaps(GetProtocolVersions(self_))) {
+    throw Error(ErrorCode::kInvalid, "{}: it is not a supervisor of protocol version {}{}", address,
+                self_.min_version(),
+                self_.version() > self_.min_version() ? fmt::format(" to {}", self_.version()) : "");
   }
   if (state.address() != address || !std::ranges::equal(state.members(), self_.members())) {
     throw Error(ErrorCode::kInvalid, "{}: it is {} with --members {}, but this member has --members {}",

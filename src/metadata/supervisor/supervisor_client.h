@@ -17,7 +17,7 @@ class SupervisorClient {
   // `self` is the live state of the calling member. `tls` may be null.
   SupervisorClient(Runtime& runtime, const MemberState& self, boost::asio::ssl::context* tls);
 
-  // Omits a member that does not answer within `timeout`, or whose version or member list differs from ours.
+  // Omits a member that does not answer within `timeout`, shares no protocol version, or has other members.
   // A member whose last poll failed is awaited only briefly, so that a lost machine does not slow every poll.
   Task<ClusterView> PollMembers(Duration timeout);
 

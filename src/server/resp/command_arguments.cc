@@ -367,6 +367,8 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
     request.set_undrain_node(take_node_name());
   } else if (reader.Accept("REPLAN")) {
     request.set_replan(true);
+  } else if (reader.Accept("FINALIZE")) {
+    request.set_finalize_upgrade(true);
   } else if (reader.Accept("SET")) {
     reader.Require("SNAPSHOT-INTERVAL");
     request.set_snapshot_interval_ms(reader.TakeNumber(0, kMaxReplyInteger));
@@ -379,8 +381,8 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   }
   if (reader.HasMore() || request.action_case() == pb::AdminRequest::ACTION_NOT_SET) {
     reader.RejectNext(
-        "DRAIN name [COPIES n], UNDRAIN name, REPLAN, SET SNAPSHOT-INTERVAL ms, or ADVANCE [POSITION p] "
-        "[SNAPSHOT n] [TIME ms]");
+        "DRAIN name [COPIES n], UNDRAIN name, REPLAN, FINALIZE, SET SNAPSHOT-INTERVAL ms, or ADVANCE "
+        "[POSITION p] [SNAPSHOT n] [TIME ms]");
   }
   return request;
 }

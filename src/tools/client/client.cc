@@ -346,6 +346,7 @@ void Client::RunAdminAction(const pb::AdminRequest& request) {
   if (request.drain_copy_count() > 0) command.AddArguments("COPIES", request.drain_copy_count());
   if (request.has_undrain_node()) command.AddArguments("UNDRAIN", request.undrain_node());
   if (request.has_replan()) command.AddArguments("REPLAN");
+  if (request.has_finalize_upgrade()) command.AddArguments("FINALIZE");
   if (request.has_snapshot_interval_ms())
     command.AddArguments("SET", "SNAPSHOT-INTERVAL", request.snapshot_interval_ms());
   if (request.has_advance()) {

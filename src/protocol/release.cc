@@ -1,0 +1,11 @@
+// tests/compatibility/next_release.cc replaces this object file at link time, so it defines nothing else.
+#include "protocol/release.h"
+
+namespace snapknn {
+
+const Release& GetCurrentRelease() {
+  static const Release release{.cluster_versions = {7, 7}, .supervisor_versions = {3, 3}};
+  return release;
+}
+
+}  // namespace snapknn

@@ -1,0 +1,35 @@
+// The releases that the machines run, and the checks of the cluster version.
+#pragma once
+
+#include <map>
+
+#include "base/error.h"
+#include "protocol/release.h"
+#include "simulation/metadata.h"
+
+namespace snapknn::simulation {
+
+// Returns the release that adds `version`, which is the current release or one of its successors.
+Release CreateRelease(uint32_t version);
+
+class Releases {
+ public:
+  // Checks each commit of `metadata` from now on.
+  explicit Releases(MetadataServer& metadata);
+
+  const Release& GetRelease(size_t machine) const;
+  // The later processes of `machine` run `release`.
+  void InstallRelease(size_t machine, Release release) { releases_[machine] = std::move(release); }
+
+  // Returns whether `error` rightly says that the release of `machine` is too old for the cluster. If so, it
+  // installs the cluster's release, as an operator would.
+  bool ReplaceRefusedRelease(size_t machine, const Error& error);
+
+ private:
+  void CheckTransaction(const metadata::MetadataTransaction& transaction);
+
+  std::map<size_t, Release> releases_;
+  uint32_t highest_version_ = 0;  // Of all commits.
+};
+
+}  // namespace snapknn::simulation
