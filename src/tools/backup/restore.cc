@@ -8,6 +8,7 @@
 #include "tools/backup/feed_state.h"
 #include "tools/client/snapshot_lease.h"
 #include "tools/formats/field_text.h"
+#include "tools/import/capacity_check.h"
 #include "tools/import/progress_bar.h"
 #include "tools/import/snapshot_wait.h"
 
@@ -187,6 +188,7 @@ void RunRestore(const RestoreOptions& options) {
     CheckOffsetsAreUnused(options.send.client, offsets);
   }
   if (!options.allow_other_settings) CheckReplayClock(manifest, cluster, plan);
+  CheckCapacity(plan, progress, client.GetStatus());
   if (options.is_dry_run) {
     fmt::print("The backup of snapshot {} is intact. Nothing was sent (--dry-run).\n", manifest.snapshot);
     return;

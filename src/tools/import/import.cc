@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/thread_pool.h"
 #include "tools/client/client.h"
+#include "tools/import/capacity_check.h"
 #include "tools/import/snapshot_wait.h"
 
 namespace snapknn::transfer {
@@ -46,6 +47,7 @@ void RunImport(const ImportOptions& options) {
   const pb::ClusterStatus cluster = client.GetStatus();  // Other clients may have written meanwhile.
   ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan, options.send.may_resend);
   if (!options.may_replace_rows) CheckRowIndicesAreUnused(plan, progress, cluster);
+  CheckCapacity(plan, progress, cluster);
   if (options.is_dry_run) {
     fmt::print("Checked {} items and {} users. Nothing was sent (--dry-run).\n", plan.item_count,
                plan.user_count);
