@@ -1,7 +1,7 @@
 # An entry budget and a delta quota
 
 Admission [reserved](../fixes/disk/full-disks-stop-snapshots.md) three versions of the longest list for every user, and a round that rewrites all lists. The engine can enforce two smaller
-bounds instead. Both are means over a shard's users and arrive in `StepRequest`, where 0 means no limit. All figures are arithmetic, for k = 50.
+bounds instead. Both are means over a shard's users and arrive in `StepRequest`, where 0 means no limit. The coordinator [grants](disk-admission.md) them. All figures are arithmetic, for k = 50.
 
 ## Entry budget
 
@@ -31,6 +31,6 @@ A group member sends Q / 16 hits per ball of a region, and then one marker per b
 
 ## Limits
 
-- The new rows of an open round are not metered. At worst they are another copy of the edited lists.
+- The new rows of an open round are not metered. At worst they are another copy of the edited lists, which [a retry avoids](disk-admission.md#proof).
 - A deleted user keeps up to 2k entries outside the budget while a readable snapshot contains it.
 - Rows round up to their size class, and retired rows stay whole while a checkpoint reads the shard or a copy is loading.

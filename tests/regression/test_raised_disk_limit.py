@@ -11,7 +11,7 @@ from tests.support.client import call_with_retries, is_healthy, wait_until
 from tests.support.processes import start_process, stop_process
 
 DIMENSION, ITEM_COUNT, USER_COUNT = 64, 54_000, 3600
-OLD_LIMIT_MB, NEW_LIMIT_MB = 90, 270
+OLD_LIMIT_MB, NEW_LIMIT_MB = 45, 135
 
 
 def restart_nodes(cluster, nodes, limit_mb):
@@ -58,6 +58,7 @@ def test_rolling_restart_triples_the_disk_limit_of_a_full_cluster(start_cluster)
     wait_for_status(
         lambda status: passes_health_check(status) and status["disk_capacity_used"] > 1, "the cluster is full"
     )
+    assert call_with_retries(connection.get_status)["disk_capacity_used"] == pytest.approx(1.08, abs=0.07)
     *first_nodes, last_node = cluster.list_processes("node")
     for node in first_nodes:
         wait_for_status(

@@ -20,6 +20,8 @@ later. So the snapshot waited for space, and the space for snapshots. A larger m
 
 ## The bound
 
+Release 0.6.0 replaced steps 1 to 3 by [budgets that the engine enforces](../../design/disk-admission.md), which take a third of the space.
+
 Let M be the longest list: k plus two reserves of ordinary entries, and k plus a quarter of a reserve of hot ones. That is 172 for k = 50. An entry takes 16 bytes to add, and 2 to remove.
 
 1. **A compacted user is bounded.** Without pins, three versions of a shard matter: those of the two readable snapshots, A and B, and that of the newest round, C. A compaction stores one edit per user and version

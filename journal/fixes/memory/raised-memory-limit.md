@@ -1,4 +1,4 @@
-# Raising the memory limits can fill the disk capacity for a while (open)
+# Raising the memory limits can fill the disk capacity for a while
 
 **Found by** a model tester of operations.
 
@@ -8,6 +8,6 @@ The last restart lowered it to 0.67. No data was lost.
 **Cause**, by the code. `Capacity::SetScratchLimits` charges 1.5 times a scratch file's [excess over the mean](../disk/one-topic-fills-scratch-disks.md). Nodes with more memory spill nothing and lower that mean, so an ordinary
 file counts as uneven, although the estimate already covers it.
 
-**Why it is open.** A fix would compare each file with the size expected under its node's limit. That loosens the rule that protects the disks of one group, and was not attempted for a fault that ends with the last restart. So there is no cost.
+**Fix.** Each file is compared with the [size that its node's limit predicts](../../design/node-usage.md), plus the mean excess of all files. With equal limits, the rule is unchanged.
 
-**Test.** `tests/known_issues/test_raised_memory_limit.py`.
+**Tests.** `tests/regression/test_raised_memory_limit.py`, and `CapacityTest.MoreMemoryOnOtherNodesDoesNotMakeAScratchFileUneven`.

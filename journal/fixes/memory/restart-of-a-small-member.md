@@ -1,4 +1,4 @@
-# A restart of one of two small members stops inserts (open)
+# A restart of one of two small members stops inserts
 
 **Found by** a model tester of operations.
 
@@ -8,7 +8,6 @@ All nodes were live, and one item still got `BUSY` 45 s later. Release 0.5.0 fai
 **Cause**, by the code. `MarkMembersThatLackMemory` compares the rows with the room of all nodes (3 x 33 MB), whereas the admission of inserts allows for a lost one (2 x 33 MB).
 Between those sizes, a new epoch clears the marks and makes the cluster full.
 
-**Why it is open.** No fix was attempted, because the [last change of these marks](member-keeps-lacking-memory.md) was worse than its bug. With that change, a crash of the large node
-beside 900,000 items also stopped inserts. After the revert, that case passed its one run, with the gauge at 0.19.
+**Fix.** The marks and the admission use [one prediction](../../design/node-usage.md). That only sets marks earlier, whereas a [failed change](member-keeps-lacking-memory.md) cleared them earlier.
 
-**Test.** `tests/known_issues/test_restart_of_a_small_member.py` is an expected failure.
+**Tests.** `tests/regression/test_restart_of_a_small_member.py`, and `PlacementTest.NewProcessGetsNoShardsIfTheOthersHoldMoreWithoutIt`.

@@ -14,5 +14,5 @@ In the finder's case, the drain now completes, the member peaks at 52 MB, and in
 
 **Cost.** Such a node needs a restart with a higher limit before its drain can be cancelled. Release 0.5.0 refused every cancellation.
 
-**Open.** A model tester of this check found it too strict while a node is down: it divides the rows among the other live holders, and so reserves room for a second loss. A node of 150 MB was refused
-for a share of 73 MB that would have been 48 MB. Writes continue, and the refusal ends when the other node returns. No fix was attempted. `tests/known_issues/test_undrain_of_a_smaller_node.py` shows it.
+**A second fault.** A model tester of this check found it too strict while a node is down: it divides the rows among the other live holders, and so reserves room for a second loss. A node of 150 MB was refused
+for a share of 73 MB that would have been 48 MB. The check now has [admission's count](../../design/node-usage.md), which `tests/regression/test_undrain_of_a_smaller_node.py` tests.

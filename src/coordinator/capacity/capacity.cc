@@ -11,7 +11,7 @@
 #include "base/error.h"
 #include "base/probe.h"
 #include "coordinator/capacity/compaction_plan.h"
-#include "coordinator/capacity/disk_sizes.h"
+#include "coordinator/models/disk_sizes.h"
 #include "coordinator/placement/partition_owners.h"
 #include "partition/planner.h"
 
@@ -20,11 +20,6 @@ namespace {
 
 // A memory limit of at least this fraction of another counts as equal to it.
 constexpr double kMinEqualLimitRatio = 0.99;
-// A node may hold this share of its limit beside an even share of the rows, at no cost in capacity. It covers
-// the coordinator's state, uneven partitions, and the unused entries that removals leave in tables.
-constexpr double kOverheadFraction = 0.1;
-// The overhead of the shards may take half of that, which a default shard count never exceeds.
-constexpr double kShardOverheadFraction = kOverheadFraction / 2;
 // Items of an unknown region may take this further share, so that a load does not stall just below the
 // capacity.
 constexpr double kUnreportedItemFraction = 0.03;
@@ -82,14 +77,6 @@ bool HasSeveralRegions(const rpc::Topology& topology) {
 
 bool IsSmallDisk(uint64_t limit_bytes, uint64_t median_bytes) {
   return limit_bytes > 0 && limit_bytes < median_bytes / 2;
-}
-
-std::string DescribeSmallMemory(double share_bytes, uint64_t limit_bytes, uint64_t other_limit_bytes) {
-  return fmt::format(
-      "its share of the rows needs {}, but its --memory-limit of {} has room for {}. Raise it to the {} of "
-      "the other nodes",
-      FormatByteSize(share_bytes), FormatByteSize(limit_bytes),
-      FormatByteSize(ComputeRowMemoryLimit(limit_bytes)), FormatByteSize(other_limit_bytes));
 }
 
 }  // namespace
@@ -172,11 +159,10 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
   }
   if (nodes.empty()) return {};
   resources.node_count = nodes.size();
-  // A cluster that already lacks a node keeps no room for a second loss, so that the first stops no writes. A
-  // cluster of two nodes cannot continue without one.
-  const size_t lost_count = std::max<size_t>(member_count > 2, member_limits.GetMaxMinorityDiskCount());
-  resources.survives_domain_loss = lost_count > 1;
-  const double survivor_count = std::min(nodes.size(), member_count - lost_count);
+  const size_t surviving_member_count =
+      CountSurvivingMembers(topology.GetPlacement(), {.leaving_name = drained_name});
+  resources.survives_domain_loss = member_count - surviving_member_count > 1;
+  const double survivor_count = std::min(nodes.size(), surviving_member_count);
 
   if (row_holders.empty()) row_holders = nodes;
   resources.row_holder_count = row_holders.size();
@@ -251,11 +237,17 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
 }
 
 void Capacity::SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count,
-                                bool counts_skew, Resources& resources) {
-  // The demand already includes the share of a lost node.
-  const double mean_bytes = resources.scratch_bytes / survivor_count;
+                                bool counts_skew, Resources& resources) const {
+  // The demand already includes the share of a lost node. A node with less memory is expected to spill more.
+  const ClusterLoad load{.rows = EstimateRowBytes(config_, state_.head)};
+  const auto predict_bytes = [&](const pb::NodeStatus* node) {
+    return PredictNodeUsage(load, survivor_count, node->memory_limit_bytes()).scratch_bytes;
+  };
+  double mean_excess_bytes = resources.scratch_bytes / survivor_count;
+  for (const pb::NodeStatus* node : nodes) mean_excess_bytes -= predict_bytes(node) / nodes.size();
   const auto get_skew_bytes = [&](const pb::NodeStatus* node) {
-    return counts_skew ? kScratchExcessFactor * std::max(0.0, node->spilled_bytes() - mean_bytes) : 0;
+    const double expected_bytes = std::max(0.0, predict_bytes(node) + mean_excess_bytes);
+    return counts_skew ? kScratchExcessFactor * std::max(0.0, node->spilled_bytes() - expected_bytes) : 0;
   };
   const pb::NodeStatus* fullest_node = std::ranges::min(nodes, {}, [&](const pb::NodeStatus* node) {
     return kUsableDiskFraction * node->disk_limit_bytes() - get_skew_bytes(node);
@@ -306,9 +298,15 @@ engine::ListBudgets Capacity::GrantListBudgets(const Backlog& backlog) {
   constexpr double kGrantedHeadroomFraction = 0.25;
   const engine::ListBudgets min_budgets = engine::GetMinListBudgets(config_);
   const engine::ListBudgets max_budgets = engine::GetMaxListBudgets(config_);
-  grant_ = {.round = state_.head.round().number() + 1};
+  const uint64_t round = state_.head.round().number() + 1;
+  const bool is_retry = std::exchange(grant_, {.round = round}).round == round;
   if (!EnsureUsage()) return min_budgets;
   if (resources_.disk_bytes == 0) return max_budgets;
+  if (const std::optional<uint32_t> quota_bytes = is_retry ? ComputeRetryQuota() : std::nullopt) {
+    CountProbe("delta_quota_lowered_for_retry");
+    // A truncation would copy its row too, and this quota lengthens the lists by less than one entry.
+    return {max_budgets.entry_budget, *quota_bytes};
+  }
   // The stored surplus is left out, since it would otherwise grow by a part of the headroom in every round.
   const auto get_demands = [&](const Backlog& rows, const engine::ListBudgets& budgets) {
     return GetDiskDemands(resources_, rows, EstimateFutureBytes(rows, EstimateBallCopies(), budgets));
@@ -340,6 +338,20 @@ engine::ListBudgets Capacity::GrantListBudgets(const Backlog& backlog) {
   }
   CountProbe("smallest_list_budgets_granted");
   return min_budgets;
+}
+
+// The smallest edit can copy a whole row on the primary and on the backup, which no budget meters.
+std::optional<uint32_t> Capacity::ComputeRetryQuota() const {
+  constexpr double kMinEditBytes = 15;
+  RowBytes rows = EstimateFutureBytes({});
+  rows.spillable_growth = 2 * std::max<double>(rows.lists, state_.head.list_entry_count() * sizeof(Neighbor));
+  const double copy_bytes =
+      std::min(rows.spillable_growth, EstimatePeakScratchBytes(rows, resources_.usable_memory_bytes));
+  const double free_bytes = std::max(0.0, GetFreeSegmentBytes() - rows.round_growth) * GetCopyCount();
+  if (copy_bytes <= free_bytes) return std::nullopt;
+  const engine::ListGrowth growth = engine::ComputeMaxListGrowth(config_, engine::GetMinListBudgets(config_));
+  const double max_copy_bytes = 2 * state_.head.totals().user_count() * growth.shard_round_bytes;
+  return static_cast<uint32_t>(std::max(1.0, kMinEditBytes * std::min(1.0, free_bytes / max_copy_bytes)));
 }
 
 bool Capacity::NeedsGrantedSpace(const Backlog& backlog) const {
@@ -374,7 +386,7 @@ double Capacity::ComputeMaxBallCopies() const {
   const double reserved_bytes =
       kReservedNodeBytes * resources_.row_holder_count +
       std::max(resources_.unusable_memory_bytes - std::max(0.0, resources_.skew_memory_bytes),
-               SumExcessShardBytes(resources_, {}));
+               SumOverheadBytes(resources_, EstimateFutureLoad({})));
   const auto do_copies_fit = [&](double ball_copies) {
     const RowBytes rows = EstimateFutureBytes({}, ball_copies);
     if (rows.required_memory >= resources_.usable_memory_bytes) return false;
@@ -436,8 +448,9 @@ MemorySkew Capacity::MeasureMemorySkew() const {
 }
 
 Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const Backlog& backlog) const {
-  return {EstimateFutureBytes(backlog, EstimateBallCopies()).required_memory +
-              std::max(resources.unusable_memory_bytes, SumExcessShardBytes(resources, backlog)),
+  const ClusterLoad load = EstimateFutureLoad(backlog);
+  return {load.rows.required_memory +
+              std::max(resources.unusable_memory_bytes, SumOverheadBytes(resources, load)),
           resources.usable_memory_bytes};
 }
 
@@ -599,71 +612,73 @@ void Capacity::RequireHeadroomForDrain(std::string_view name, const Backlog& bac
   if (!shortage.empty()) throw Error(ErrorCode::kInvalid, "draining '{}' would leave {}", name, shortage);
 }
 
+ClusterLoad Capacity::EstimateFutureLoad(const Backlog& backlog) const {
+  const pb::SnapshotRecord& totals = state_.head.totals();
+  return {
+      EstimateFutureBytes(backlog),
+      EstimateShardOverheadBytes(state_.topology->GetShardCount(), totals.user_count() + backlog.user_count),
+      static_cast<double>(totals.hot_item_count()) * partition::GetIndexRowBytes(config_.space)};
+}
+
+double Capacity::SumOverheadBytes(const Resources& resources, const ClusterLoad& load) const {
+  return resources.surviving_holder_count *
+         PredictNodeUsage(load, resources.surviving_holder_count, resources.memory_limit_bytes)
+             .overhead_bytes;
+}
+
+NodeUsage Capacity::PredictEnteringUsage(std::string_view name, uint64_t memory_limit_bytes) const {
+  const pb::Placement& placement = state_.topology->GetPlacement();
+  const size_t holder_count =
+      1 + std::ranges::count_if(placement.members(), [&](const pb::Member& member) {
+        return !member.is_draining() && !member.lacks_memory() && member.name() != name;
+      });
+  return PredictNodeUsage(EstimateFutureLoad({}),
+                          std::min(holder_count, CountSurvivingMembers(placement, {.entering_name = name})),
+                          memory_limit_bytes);
+}
+
+std::string Capacity::DescribeSmallMemory(std::string_view name, uint64_t limit_bytes,
+                                          uint64_t other_limit_bytes) const {
+  if (limit_bytes == 0 || limit_bytes >= kMinEqualLimitRatio * other_limit_bytes) return "";
+  const double share_bytes = PredictEnteringUsage(name, limit_bytes).GetMemoryBytes();
+  if (share_bytes < ComputeRowMemoryLimit(limit_bytes)) return "";
+  return fmt::format(
+      "its share of the rows needs {}, but its --memory-limit of {} has room for {}. Raise it to the {} of "
+      "the other nodes",
+      FormatByteSize(share_bytes), FormatByteSize(limit_bytes),
+      FormatByteSize(ComputeRowMemoryLimit(limit_bytes)), FormatByteSize(other_limit_bytes));
+}
+
+uint64_t Capacity::GetMinHolderMemoryLimit() const {
+  uint64_t limit_bytes = std::numeric_limits<uint64_t>::max();
+  for (const rpc::NodeId node : ListEligibleNodes(state_.topology->GetPlacement()))
+    limit_bytes = std::min(limit_bytes, state_.topology->GetMember(node).memory_limit_bytes());
+  return limit_bytes;
+}
+
 void Capacity::RequireMemoryToJoin(std::string_view name, uint64_t memory_limit_bytes) const {
-  if (!state_.topology || memory_limit_bytes == 0) return;
+  if (!state_.topology) return;
   // A member's disk may be needed, whatever its memory is.
   const rpc::NodeId node = state_.topology->FindNode(name);
   if (node != rpc::kNoNode && !state_.topology->GetMember(node).is_retired()) return;
-  // The new node is the one whose loss the cluster keeps room for.
-  const auto survivor_count =
-      std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining);
-  const double share_bytes = EstimateMemoryShareBytes(survivor_count, memory_limit_bytes);
-  if (share_bytes < ComputeRowMemoryLimit(memory_limit_bytes)) return;
-  if (!EnsureUsage() || reports_.empty()) throw Error(ErrorCode::kTryAgain, "{}", kNoUsageMessage);
-  // A full cluster must be able to grow, also by machines whose default limits differ slightly.
-  const uint64_t min_limit_bytes =
-      std::ranges::min(reports_, {}, &pb::NodeStatus::memory_limit_bytes).memory_limit_bytes();
-  if (memory_limit_bytes >= kMinEqualLimitRatio * min_limit_bytes) return;
-  throw Error(ErrorCode::kInvalid, "'{}' cannot join: {}", name,
-              DescribeSmallMemory(share_bytes, memory_limit_bytes, min_limit_bytes));
+  const std::string cause = DescribeSmallMemory(name, memory_limit_bytes, GetMinHolderMemoryLimit());
+  if (!cause.empty()) throw Error(ErrorCode::kInvalid, "'{}' cannot join: {}", name, cause);
 }
 
+// The process stays live, so neither a quarantine nor `lacks_memory` would keep shards off it.
 void Capacity::RequireMemoryToUndrain(std::string_view name, uint64_t memory_limit_bytes) const {
-  const rpc::Topology& topology = *state_.topology;
-  if (topology.GetMember(topology.FindNode(name)).is_retired()) {
-    RequireMemoryToJoin(name, memory_limit_bytes);
-    return;
-  }
-  // The process stays live, so neither a quarantine nor `lacks_memory` would keep shards off it.
-  const std::vector<rpc::NodeId> holders = ListEligibleNodes(topology.GetPlacement());
-  uint64_t min_limit_bytes = std::numeric_limits<uint64_t>::max();
-  for (const rpc::NodeId node : holders)
-    min_limit_bytes = std::min(min_limit_bytes, topology.GetMember(node).memory_limit_bytes());
-  if (memory_limit_bytes == 0 || memory_limit_bytes >= kMinEqualLimitRatio * min_limit_bytes) return;
-  const double share_bytes = EstimateMemoryShareBytes(holders.size(), memory_limit_bytes);
-  if (share_bytes < ComputeRowMemoryLimit(memory_limit_bytes)) return;
-  throw Error(ErrorCode::kInvalid, "the drain of '{}' cannot be cancelled: {}", name,
-              DescribeSmallMemory(share_bytes, memory_limit_bytes, min_limit_bytes));
-}
-
-double Capacity::EstimateMemoryShareBytes(size_t node_count, double limit_bytes) const {
-  // Every node holds all hot items.
-  const double hot_bytes = state_.head.totals().hot_item_count() * partition::GetIndexRowBytes(config_.space);
-  return EstimateFutureBytes({}).required_memory / node_count +
-         EstimateExcessShardBytes(node_count, limit_bytes, {}) +
-         std::max(0.0, hot_bytes - kOverheadFraction * limit_bytes);
-}
-
-double Capacity::EstimateExcessShardBytes(double node_count, double limit_bytes,
-                                          const Backlog& backlog) const {
-  const double copy_bytes = EstimateShardOverheadBytes(
-      state_.topology->GetShardCount(), state_.head.totals().user_count() + backlog.user_count);
-  // A single node has no backups.
-  return std::max(0.0, copy_bytes * std::min(1.0, 2 / node_count) - kShardOverheadFraction * limit_bytes);
-}
-
-double Capacity::SumExcessShardBytes(const Resources& resources, const Backlog& backlog) const {
-  return resources.surviving_holder_count *
-         EstimateExcessShardBytes(resources.surviving_holder_count, resources.memory_limit_bytes, backlog);
+  RequireMemoryToJoin(name, memory_limit_bytes);
+  const std::string cause = DescribeSmallMemory(name, memory_limit_bytes, GetMinHolderMemoryLimit());
+  if (!cause.empty())
+    throw Error(ErrorCode::kInvalid, "the drain of '{}' cannot be cancelled: {}", name, cause);
 }
 
 std::string Capacity::DescribeLowLimit(std::string_view name, const UsagesByName& usages) const {
+  const uint64_t memory_bytes = usages.at(name)->memory_limit_bytes();
   if (const uint64_t disk_bytes = usages.at(name)->disk_limit_bytes();
       resources_.node_count > 0 &&
       IsSmallDisk(disk_bytes, GetMedianLimit(usages, &pb::NodeStatus::disk_limit_bytes))) {
-    const double scratch_bytes =
-        EstimatePeakScratchBytes(EstimateFutureBytes({}), resources_.usable_memory_bytes) /
-        (resources_.node_count + 1);
+    const double scratch_bytes = PredictEnteringUsage(name, memory_bytes).peak_scratch_bytes;
     if (scratch_bytes > kUsableDiskFraction * disk_bytes) {
       return fmt::format(
           "its spilled rows may need {}, but it has {} of disk space. Free space there, or raise its "
@@ -672,14 +687,7 @@ std::string Capacity::DescribeLowLimit(std::string_view name, const UsagesByName
     }
   }
   if (state_.topology->FindNode(name) == rpc::kNoNode) return "";  // RequireMemoryToJoin has checked it.
-  const uint64_t limit_bytes = usages.at(name)->memory_limit_bytes();
-  const double share_bytes = EstimateMemoryShareBytes(
-      std::ranges::count(state_.topology->GetPlacement().members(), false, &pb::Member::is_draining),
-      limit_bytes);
-  if (limit_bytes == 0 || share_bytes < ComputeRowMemoryLimit(limit_bytes)) return "";
-  const uint64_t median_bytes = GetMedianLimit(usages, &pb::NodeStatus::memory_limit_bytes);
-  if (limit_bytes >= kMinEqualLimitRatio * median_bytes) return "";
-  return DescribeSmallMemory(share_bytes, limit_bytes, median_bytes);
+  return DescribeSmallMemory(name, memory_bytes, GetMedianLimit(usages, &pb::NodeStatus::memory_limit_bytes));
 }
 
 std::vector<std::string_view> Capacity::FindUndersizedDisks(const UsagesByName& usages,

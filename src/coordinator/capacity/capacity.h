@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/runtime.h"
-#include "coordinator/models/resource_model.h"
+#include "coordinator/models/node_usage.h"
 #include "coordinator/placement/memory_skew_trigger.h"
 #include "coordinator/state/backlog.h"
 #include "coordinator/state/cluster_state.h"
@@ -68,6 +68,7 @@ class Capacity {
   RowBytes EstimateFutureBytes(const Backlog& backlog) const {
     return EstimateFutureBytes(backlog, EstimateBallCopies(), GetHeldBudgets(backlog));
   }
+  ClusterLoad EstimateFutureLoad(const Backlog& backlog) const;
   // Returns what one copy of the segments gains once the lists of `rows` are searched and at their budget.
   double EstimateListGrowth(const RowBytes& rows) const;
   // Returns the budgets of the round that starts now. Larger ones than the smallest take a part of the disk
@@ -187,15 +188,18 @@ class Capacity {
   // live with that usage, or as down if it is null.
   Resources SumResources(std::string_view drained_name = "", const UsagesByName& assumed_usages = {}) const;
   // Sets the sizes that the fullest disk of `nodes` limits. Without `counts_skew`, rows spill evenly.
-  static void SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count,
-                               bool counts_skew, Resources& resources);
-  // Returns how much of ComputeRowMemoryLimit(limit_bytes) one of `node_count` nodes needs.
-  double EstimateMemoryShareBytes(size_t node_count, double limit_bytes) const;
-  // Returns the part of that which the overhead of the shards takes once all users are searched.
-  double EstimateExcessShardBytes(double node_count, double limit_bytes, const Backlog& backlog) const;
-  // Returns the same for all nodes of `resources`. Their reports show it only after the searches, in
-  // Resources::unusable_memory_bytes.
-  double SumExcessShardBytes(const Resources& resources, const Backlog& backlog) const;
+  void SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count, bool counts_skew,
+                        Resources& resources) const;
+  // Returns the usage of the node `name` once it holds a share, after the loss that admission allows for.
+  NodeUsage PredictEnteringUsage(std::string_view name, uint64_t memory_limit_bytes) const;
+  // Returns why that share does not fit, or an empty string. A limit of about `other_limit_bytes` always
+  // passes, since a full cluster must be able to grow.
+  std::string DescribeSmallMemory(std::string_view name, uint64_t limit_bytes,
+                                  uint64_t other_limit_bytes) const;
+  uint64_t GetMinHolderMemoryLimit() const;
+  // Returns NodeUsage::overhead_bytes of all nodes of `resources`. Their reports show it only after the
+  // searches, in Resources::unusable_memory_bytes.
+  double SumOverheadBytes(const Resources& resources, const ClusterLoad& load) const;
 
   // Returns the size of all copies of one shard's checkpoint.
   double EstimateShardDiskBytes() const;
@@ -233,6 +237,9 @@ class Capacity {
   // Returns the one of those with the larger share.
   Demand GetDiskDemand(const Resources& resources, const Backlog& backlog) const;
 
+  // Returns the delta quota at which the rows that a round copies fit into the scratch files, or nothing if a
+  // copy of all lists fits.
+  std::optional<uint32_t> ComputeRetryQuota() const;
   // Returns whether `backlog` needs disk space that the running round's budgets hold.
   bool NeedsGrantedSpace(const Backlog& backlog) const;
 

@@ -40,6 +40,7 @@ class CapacityTest : public testing::Test {
       pb::Member* member = placement.add_members();
       member->set_name(nodes_[index].name());
       member->set_incarnation(1);
+      member->set_memory_limit_bytes(memory_limit_bytes);
       group->add_nodes(index);
     }
     placement.mutable_schema()->set_copy_count(3);
@@ -408,6 +409,23 @@ TEST_F(ListBudgetGrantTest, WriteThatNeedsTheGrantedSpaceIsAdmittedDuringTheNext
   EXPECT_NO_THROW(capacity_.RequireHeadroom(write));
 }
 
+TEST_F(ListBudgetGrantTest, RetryWithoutRoomToCopyAllSpilledListsEditsFewOfThem) {
+  const auto get_retry_quota = [&](uint64_t memory_megabytes, uint64_t free_bytes_per_user) {
+    for (pb::NodeStatus& node : nodes_) {
+      node.set_memory_limit_bytes(memory_megabytes * kMegabyte);
+      node.set_disk_bytes(node.disk_limit_bytes() - free_bytes_per_user * kUserCount / nodes_.size());
+    }
+    RecordAndDescribe();
+    CommitRound();
+    EXPECT_EQ(capacity_.GrantListBudgets({}).delta_quota_bytes, 128);
+    return capacity_.GrantListBudgets({}).delta_quota_bytes;
+  };
+  EXPECT_EQ(get_retry_quota(100, 4000), 128);
+  EXPECT_EQ(get_retry_quota(1000, 2000), 128);
+  // A fifth of the users then get an edit of 15 bytes, and two rows of at most 2.8 KB.
+  EXPECT_EQ(get_retry_quota(100, 2000), 3);
+}
+
 TEST_F(ListBudgetGrantTest, SurplusEntriesCountAsUsedButDoNotRaiseTheNextGrant) {
   SetCapacityUsed(0.5);
   const engine::ListBudgets budgets = capacity_.GrantListBudgets({});
@@ -484,6 +502,43 @@ TEST_F(CapacityTest, CancellingADrainNeedsMemoryForAShareOrTheLimitOfTheHolders)
   EXPECT_THAT([&] { capacity_.RequireMemoryToUndrain("node-0", 400 * kMegabyte); },
               ThrowsMessage<Error>(HasSubstr("--memory-limit")));
   EXPECT_NO_THROW(capacity_.RequireMemoryToUndrain("node-0", 995 * kMegabyte));
+}
+
+TEST_F(CapacityTest, CancellingADrainKeepsNoRoomForASecondLostNode) {
+  EditPlacement([](pb::Placement& placement) { placement.mutable_members(0)->set_is_draining(true); });
+  LoseLastNode();
+  const double small_share = ComputeRowMemoryLimit(400 * kMegabyte) / kRowMemoryBytes;
+  StoreRows(CountItems(0.99 * small_share));
+  EXPECT_NO_THROW(capacity_.RequireMemoryToUndrain("node-0", 400 * kMegabyte));
+  StoreRows(CountItems(1.01 * small_share));
+  EXPECT_THROW(capacity_.RequireMemoryToUndrain("node-0", 400 * kMegabyte), Error);
+}
+
+TEST_F(CapacityTest, RestartedMemberGetsItsShareOnlyIfTheClusterKeepsHeadroom) {
+  nodes_[0].set_memory_limit_bytes(400 * kMegabyte);
+  Capacity::UsagesByName usages;
+  for (const pb::NodeStatus& node : nodes_) usages[node.name()] = &node;
+  for (const double share : {0.99, 1.01}) {
+    StoreRows(CountItems(share * ComputeRowMemoryLimit(400 * kMegabyte) / kRowMemoryBytes));
+    EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), share, 1e-4);
+    EXPECT_EQ(capacity_.DescribeLowLimit("node-0", usages).empty(), share < 1);
+  }
+}
+
+TEST_F(CapacityTest, MoreMemoryOnOtherNodesDoesNotMakeAScratchFileUneven) {
+  CreateCluster(8, 1000 * kMegabyte, 10'000 * kMegabyte);
+  CreateRegionsOfTwoNodes();
+  StoreRows(CountItems(0.9, 7));
+  nodes_[0].set_disk_limit_bytes(2000 * kMegabyte);
+  for (pb::NodeStatus& node : nodes_) node.set_spilled_bytes(1500 * kMegabyte);
+  EXPECT_FALSE(RecordAndMeasureSkew().is_uneven);
+  for (pb::NodeStatus& node : std::span(nodes_).subspan(1)) {
+    node.set_memory_limit_bytes(10'000 * kMegabyte);
+    node.set_spilled_bytes(0);
+  }
+  EXPECT_FALSE(RecordAndMeasureSkew().is_uneven);
+  nodes_[0].set_spilled_bytes(1900 * kMegabyte);
+  EXPECT_TRUE(RecordAndMeasureSkew().is_uneven);
 }
 
 TEST_F(CapacityTest, ASmallNodeNeedsRoomForAllHotItems) {

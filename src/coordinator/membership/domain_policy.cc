@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/probe.h"
-#include "coordinator/capacity/disk_sizes.h"
+#include "coordinator/models/disk_sizes.h"
 
 namespace snapknn::coordinator {
 

@@ -196,7 +196,8 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
       std::max(placement.schema().copy_count(), std::min(kMaxCopyCount, member_count)));
 }
 
-void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& placement, double row_bytes) {
+void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& placement,
+                               const ClusterLoad& load) {
   std::vector<int> nodes;
   for (const rpc::NodeId node : ListEligibleNodes(placement)) nodes.push_back(static_cast<int>(node));
   const auto get_available_bytes = [&](int node) -> double {
@@ -205,15 +206,24 @@ void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& pla
   };
   std::ranges::stable_sort(nodes, {}, get_available_bytes);
   size_t best_count = 0;
-  double best_capacity_bytes = 0;
-  for (size_t count = 0; count < nodes.size() && best_capacity_bytes <= row_bytes; ++count) {
+  double best_share = INFINITY;
+  const size_t survivor_count = CountSurvivingMembers(placement);
+  for (size_t count = 0; count < nodes.size(); ++count) {
     const int node = nodes[count];
     // Rows are spread evenly, so the smallest of the remaining nodes sets their capacity.
-    const double capacity_bytes = get_available_bytes(node) * (nodes.size() - count);
-    if (capacity_bytes > best_capacity_bytes) {
+    const auto predict_share = [&](size_t holder_count) {
+      return PredictNodeUsage(load, holder_count, placement.members(node).memory_limit_bytes())
+                 .GetMemoryBytes() /
+             get_available_bytes(node);
+    };
+    // The margin keeps limits that differ only slightly from costing a node its share.
+    const bool has_headroom =
+        predict_share(std::min(survivor_count, nodes.size() - count)) < (count == 0 ? 1 : 0.99);
+    if (const double share = predict_share(nodes.size() - count); has_headroom || share < best_share) {
       best_count = count;
-      best_capacity_bytes = capacity_bytes;
+      best_share = share;
     }
+    if (has_headroom) break;
     // The capacity has allowed for a process that holds a share. It keeps it, so no rows move back and forth.
     if (node < previous.members_size() && !previous.members(node).lacks_memory() &&
         previous.members(node).incarnation() == placement.members(node).incarnation())

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "coordinator/models/node_usage.h"
 #include "protocol/cluster_config.h"
 #include "protocol/metadata.pb.h"
 
@@ -19,9 +20,10 @@ pb::Placement CreatePlacement(const ClusterConfig& config);
 // Makes exactly the processes in `responsive` live, adding those that are no members yet.
 void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive);
 
-// Sets `lacks_memory` for the smallest of the processes without a share in `previous`, if an even share of
-// `row_bytes` exceeds their memory, and the other nodes hold more without them. Call it after SetLiveMembers.
-void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& placement, double row_bytes);
+// Sets `lacks_memory` for the smallest of the processes without a share in `previous`, if their share of
+// `load` exceeds their memory, and the other nodes hold more without them. Call it after SetLiveMembers.
+void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& placement,
+                               const ClusterLoad& load);
 
 // Gives every shard a live primary and a live backup, and evens out the nodes' loads. The two are in distinct
 // failure domains, unless one has most nodes and `separates_all_copies` is false. It assumes that copies cost

@@ -48,13 +48,15 @@ TEST(PlacementTest, NewProcessGetsNoShardsIfTheOthersHoldMoreWithoutIt) {
     // The second placement must keep the decision of the first.
     for (int epoch = 0; epoch < 2; ++epoch, previous = placement) {
       SetLiveMembers(placement, members);
-      MarkMembersThatLackMemory(previous, placement, row_bytes);
+      MarkMembersThatLackMemory(previous, placement, {.rows = {.required_memory = row_bytes}});
       AssignShards(placement);
     }
     return std::ranges::count(placement.primaries(), 0) + std::ranges::count(placement.backups(), 0);
   };
   EXPECT_EQ(count_shards(100'000'000, 200e6, true), 0);
   EXPECT_EQ(count_shards(100'000'000, 5e9, true), 0);
+  // Admission keeps room for a lost node, so it would count only two shares of 33 MB.
+  EXPECT_EQ(count_shards(100'000'000, 80e6, true), 0);
   EXPECT_GT(count_shards(100'000'000, 50e6, true), 0);
   EXPECT_GT(count_shards(100'000'000, 200e6, false), 0);
   EXPECT_GT(count_shards(900'000'000, 5e9, true), 0);

@@ -252,8 +252,7 @@ void EpochStarter::BuildPlacement(Transaction& transaction) {
   evacuations_.UpdateProcesses(responsive);
   SetLiveMembers(placement, responsive);
   if (!is_new) {
-    MarkMembersThatLackMemory(state_.topology->GetPlacement(), placement,
-                              capacity_.EstimateFutureBytes({}).required_memory);
+    MarkMembersThatLackMemory(state_.topology->GetPlacement(), placement, capacity_.EstimateFutureLoad({}));
   }
   domains_.AssignDomains(placement);
   const bool separates_all_copies = domains_.DoesSeparateAllCopies();

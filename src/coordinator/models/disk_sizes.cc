@@ -1,4 +1,4 @@
-#include "coordinator/capacity/disk_sizes.h"
+#include "coordinator/models/disk_sizes.h"
 
 #include <algorithm>
 #include <functional>

@@ -1,9 +1,8 @@
-"""Nodes with more memory spill nothing, so the scratch files of the others count as uneven."""
+"""Nodes with more memory spill nothing, which must not make the scratch files of the others uneven."""
 
 import numpy as np
 import pytest
 
-from tests.known_issues.expected_failure import check_promise_within, expect_failure
 from tests.known_issues.loads import TopicGenerator
 from tests.regression.test_raised_disk_limit import is_ready, passes_health_check, restart_nodes
 from tests.support.client import wait_until
@@ -19,7 +18,6 @@ def raise_memory_limit(cluster, node):
 
 
 @pytest.mark.slow
-@expect_failure("the mean size of the scratch files ignores the memory limits", is_deterministic=False)
 def test_raising_the_memory_limits_does_not_fill_the_disk_capacity(start_limited_cluster):
     flags = ["--shard-count", 96, "--disk-limit", "300MB"]
     cluster, client = start_limited_cluster(100, flags, node_count=8, dimension=DIMENSION, k=10)
@@ -43,4 +41,4 @@ def test_raising_the_memory_limits_does_not_fill_the_disk_capacity(start_limited
     for node in reversed(cluster.list_processes("node")[1:]):
         raise_memory_limit(cluster, node)
         wait_until(lambda: passes_health_check(client.get_status()), "the cluster is healthy")
-        check_promise_within(20, has_disk_headroom, f"there is headroom after the restart of {node.name}")
+        wait_until(has_disk_headroom, f"there is headroom after the restart of {node.name}", 20)

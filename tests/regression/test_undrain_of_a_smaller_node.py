@@ -1,9 +1,8 @@
-"""With one node down, the memory check of an undrain reserves room for a second loss."""
+"""With one node down, the memory check of an undrain must not reserve room for a second loss."""
 
 import numpy as np
 import pytest
 
-from tests.known_issues.expected_failure import check_promise, expect_failure
 from tests.support.client import call_with_retries, wait_until
 from tests.support.processes import find_coordinator, start_process, stop_process
 from tests.tools.rows import run_command
@@ -12,7 +11,6 @@ DIMENSION, ITEM_COUNT, BATCH_SIZE = 16, 1_100_000, 50_000
 
 
 @pytest.mark.slow
-@expect_failure("the share is divided among the other live holders only", is_deterministic=False)
 def test_undrain_accepts_a_smaller_node_whose_share_fits(start_limited_cluster):
     cluster, client = start_limited_cluster(300, node_count=4, dimension=DIMENSION, k=5)
     coordinator = find_coordinator(cluster)
@@ -33,5 +31,4 @@ def test_undrain_accepts_a_smaller_node_whose_share_fits(start_limited_cluster):
     cluster.kill([stopped_node])
     wait_until(lambda: has_node_field(stopped_node.name, "state", "down"), "the killed node is down")
     result = run_command(cluster, "undrain", small_node.name, check=False)
-    check_promise("cannot be cancelled" not in result.stderr, result.stderr)
-    assert result.returncode == 0
+    assert result.returncode == 0, result.stderr

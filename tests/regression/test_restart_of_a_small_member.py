@@ -1,9 +1,8 @@
-"""A new epoch gives small members shards that the admission of inserts has no room for."""
+"""A new epoch must not give small members shards that the admission of inserts has no room for."""
 
 import numpy as np
 import pytest
 
-from tests.known_issues.expected_failure import check_promise_within, expect_failure
 from tests.regression.test_memory_capacity import restart_with_small_limit
 from tests.support.client import wait_until
 from tests.support.processes import find_coordinator
@@ -12,7 +11,6 @@ DIMENSION, ITEM_COUNT, KEPT_ITEM_COUNT = 16, 900_000, 700_000
 
 
 @pytest.mark.slow
-@expect_failure("lacks_memory ignores the headroom for a lost node", is_deterministic=False)
 def test_restart_of_a_small_member_does_not_fill_the_cluster(start_limited_cluster):
     cluster, client = start_limited_cluster(1000, node_count=3, dimension=DIMENSION, k=10)
     generator = np.random.default_rng(1)
@@ -43,4 +41,4 @@ def test_restart_of_a_small_member_does_not_fill_the_cluster(start_limited_clust
 
     wait_until(has_rejoined, "the small node is a member again")
     client.take_snapshot()
-    check_promise_within(15, has_memory_headroom, "there is headroom after the restart")
+    wait_until(has_memory_headroom, "there is headroom after the restart", 15)
