@@ -197,6 +197,10 @@ size_t CellScanner::ScanBlock(const CodeBlock& block, QueryList list) {
     kernel_.filter_block(chunk_.CreateBlockTest(block, tolerances, extra_reach, cascade.front()), list,
                          lists.data());
   }
+  if (tag_tester_) {
+    tag_tester_->SelectBlock(block);
+    for (size_t strip = 0; strip < kStripCount; ++strip) tag_tester_->FilterQueries(strip, lists[strip]);
+  }
   for (size_t stage = 1;; ++stage) {
     if (std::ranges::none_of(lists, &QueryList::size)) return shape_.GetWordCount(cascade[stage - 1]);
     if (stage == cascade.size()) break;
@@ -240,7 +244,7 @@ void CellScanner::SendCandidates(const CodeBlock& block, size_t strip, QueryList
   size_t pair_count = kernel_.estimate_pairs(
       chunk_.CreateStripTest(block, tolerances, chunk_.ComputeExtraReach(block.box), shape_.level_count - 1),
       chunk_.GetFineCodes(), strip, list, {pairs, values});
-  if (tag_tester_) pair_count = tag_tester_->FilterPairs(block, {pairs, values}, pair_count);
+  if (tag_tester_) pair_count = tag_tester_->FilterPairs({pairs, values}, pair_count);
   const ToleranceEstimator estimator = chunk_.GetEstimator();
   size_t count = 0;
   for (size_t index = 0; index < pair_count; ++index) {

@@ -104,7 +104,7 @@ class Tag::Pool {
     VisitEncodedLabels(bytes, [&](uint32_t group, uint32_t offset) {
       const std::string_view label = bytes.substr(offset + 1, static_cast<uint8_t>(bytes[offset]));
       const uint64_t hash = XXH3_64bits(label.data(), label.size());
-      data->GetSignatures()[group] |= uint64_t{1} << (hash >> 58);
+      data->GetSignatures()[group] |= uint64_t{1} << (hash >> 32) % kSignatureBitCount;
       *next_label++ = {static_cast<uint32_t>(hash), group, offset};
     });
     std::ranges::sort(data->GetLabels(), {}, &Label::hash);

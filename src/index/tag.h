@@ -22,6 +22,7 @@ class TagView {
  public:
   // Two filters of the API together have this many clauses.
   static constexpr size_t kMaxClauseCount = 16;
+  static constexpr size_t kSignatureBitCount = 63;
 
   struct Label {
     uint32_t hash;
@@ -130,9 +131,6 @@ class TagArray {
   bool IsUnused() const { return tags_.GetSize() == 0; }
   uint64_t GetEncodedBytes() const { return encoded_bytes_; }
   TagView GetTag(size_t row) const { return row < tags_.GetSize() ? TagView(tags_[row]) : TagView(); }
-  void PrefetchRow(size_t row) const {
-    if (row < tags_.GetSize()) __builtin_prefetch(&tags_[row]);
-  }
 
   void SetTag(size_t row, TagView tag) {
     if (tag == GetTag(row)) return;
