@@ -3,7 +3,6 @@
 import pytest
 
 import snapknn
-from tests.support.client import wait_until
 from tests.tools.rows import generate_vectors, get_error_output, run_command, save_array
 
 DIMENSION, ITEM_COUNT = 64, 1000
@@ -11,10 +10,7 @@ DIMENSION, ITEM_COUNT = 64, 1000
 
 def start_small_disk(start_cluster, limit_mb):
     flags = ["--disk-limit", f"{limit_mb}MB", "--memory-limit", "1GB"]
-    cluster = start_cluster(node_count=1, dimension=DIMENSION, k=50, thread_count=1, flags=flags)
-    with snapknn.Client(cluster.endpoints) as client:
-        wait_until(lambda: client.get_status()["row_costs"], "the capacity is known")
-    return cluster
+    return start_cluster(node_count=1, dimension=DIMENSION, k=50, thread_count=1, flags=flags)
 
 
 def test_rows_beyond_the_capacity_are_refused_before_the_first_is_sent(start_cluster, tmp_path):

@@ -843,7 +843,7 @@ pb::RowCosts Capacity::ComputeRowCosts(Backlog backlog) const {
 }
 
 void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const {
-  if (resources_.node_count == 0) return;
+  if (!EnsureUsage() || resources_.node_count == 0) return;
   const Demand memory = GetMemoryDemand(resources_, backlog);
   status.set_memory_headroom_bytes(static_cast<int64_t>(memory.available_bytes - memory.needed_bytes));
   status.set_memory_capacity_used(memory.needed_bytes / memory.available_bytes);

@@ -484,6 +484,13 @@ TEST_F(CapacityTest, NewCoordinatorAdmitsNothingWithoutTheUsage) {
   EXPECT_THAT(drain_node, ThrowsMessage<Error>(HasSubstr("not enough memory")));
 }
 
+TEST_F(CapacityTest, FirstStatusOfATermHasTheHeadroom) {
+  Capacity capacity(config_, state_, [&] { capacity.RecordUsage(0s, nodes_); });
+  pb::ClusterStatus status;
+  capacity.DescribeHeadroom({}, status);
+  EXPECT_GT(status.disk_headroom_bytes(), 0);
+}
+
 TEST_F(CapacityTest, DisksThatHaveNotReportedAreAsFullAsTheOthers) {
   for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(90'000 * kMegabyte);
   nodes_.resize(2);

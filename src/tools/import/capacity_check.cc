@@ -8,6 +8,10 @@
 namespace snapknn::transfer {
 
 void CheckCapacity(const ImportPlan& plan, const ImportProgress& progress, const pb::ClusterStatus& cluster) {
+  if (!cluster.has_disk_headroom_bytes()) {
+    fmt::print(stderr, "note: the cluster does not know its capacity yet, so the rows may not fit\n");
+    return;
+  }
   const auto count_unsent_rows = [&](const PlannedBatch& batch) {
     return batch.row_count - std::min(batch.row_count, progress.GetPendingRange(batch).end);
   };
