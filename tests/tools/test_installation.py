@@ -70,7 +70,7 @@ def test_debian_package_contents(package_directory):
         assert all((root / path.lstrip("/")).is_file() for path in command.groups())
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "docs/http.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "docs/http.md", "docs/filters.md"])
 def test_page_runs_with_the_packages(package_directory, tmp_path, page):
     run_page(page, tmp_path, package_directory / "environment/bin", package_directory / "root/usr/bin")
 
