@@ -36,6 +36,7 @@ constexpr std::array<std::string_view, kFaultCount> kFaultNames = {"kill",
                                                                    "wrong_wall_clock",
                                                                    "metadata_outage",
                                                                    "flaky_metadata",
+                                                                   "upgrade",
                                                                    "add_node",
                                                                    "drain_node",
                                                                    "replan"};
@@ -160,6 +161,10 @@ Scenario DrawScenario(Random& random) {
   if (scenario.tuning.searches_per_round < Tuning().searches_per_round && random.DrawBool(0.4))
     scenario.tuning.max_delta_quota_bytes = random.DrawOneOf({48, 96, 300});
   scenario.has_labels = random.DrawBool();
+  if (scenario.has_labels && random.DrawBool()) {
+    scenario.tuning.index.category_prefix = random.DrawOneOf({"lang:", "lang:", "lang:1", "c"});
+    scenario.tuning.index.min_category_item_count = random.DrawOneOf({1, 10});
+  }
   return scenario;
 }
 

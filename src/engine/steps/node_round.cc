@@ -148,7 +148,8 @@ void NodeRound::MergeAndStartSearches(StepContext& context, const pb::StepReques
   std::vector<BallProfile> old_balls;
   for (const auto& [shard, changes] : changes_)
     std::ranges::copy(changes.old_balls, std::back_inserter(old_balls));
-  searches_.SendHomeQueries(context, slots, ComputeBoundSeeds(context, old_balls));
+  searches_.SendHomeQueries(context, slots, ComputeBoundSeeds(context, old_balls),
+                            request.region_query_quota());
 }
 
 std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
@@ -204,7 +205,8 @@ void NodeRound::PrepareRound(StepContext& context) {
                         context.inbox.TakePages<ResidentItems>(page_bytes)};
   const uint64_t ball_count = member_.CountBallsAfter(partition_changes_);
   context.reply.mutable_counters()->mutable_record()->set_ball_copy_count(ball_count);
-  context.reply.mutable_counters()->mutable_record()->set_label_memory_bytes(index::Tag::GetTotalBytes());
+  context.reply.mutable_counters()->mutable_record()->set_label_memory_bytes(index::Tag::GetTotalBytes() +
+                                                                             member_.GetLabelBytes());
   context.reply.set_partition_row_count(ball_count + member_.EstimateOwnedItems());
 }
 
