@@ -5,11 +5,12 @@
 namespace snapknn::coordinator {
 namespace {
 
-// The bytes beside an entry's vectors and exclusions are taken for removed IDs.
+// The bytes beside an entry's vectors, labels, filters and exclusions are taken for removed IDs.
 uint64_t EstimateRemovalBytes(const pb::LogEntry& entry, Space space) {
   const uint64_t vector_count = entry.item_count() + entry.user_count();
   const uint64_t row_bytes = vector_count * sizeof(float) * space.dimension +
-                             (vector_count + entry.exclusion_count()) * 2 * sizeof(uint64_t);
+                             (vector_count + entry.exclusion_count()) * 2 * sizeof(uint64_t) +
+                             entry.label_bytes();
   return entry.segment().size() - std::min(entry.segment().size(), row_bytes);
 }
 
@@ -22,7 +23,7 @@ uint64_t EstimateRoundBytes(const pb::LogEntry& entry, Space space, size_t node_
 
 double EstimateLoad(const pb::LogEntry& entry, Space space, const engine::RowLoads& loads) {
   return entry.item_count() * loads.item + entry.user_count() * loads.user +
-         entry.exclusion_count() * loads.exclusion +
+         entry.exclusion_count() * loads.exclusion + entry.label_bytes() +
          EstimateRemovalBytes(entry, space) * loads.removal / sizeof(uint64_t);
 }
 
@@ -53,7 +54,9 @@ double EstimateSpreadLoad(const pb::LogEntry& entry, uint64_t shard_count, const
 LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, const Tuning& tuning,
                         uint64_t end_position) {
   const size_t node_count = state.topology->GetLiveNodes().size();
-  const engine::RowLoads loads = engine::EstimateRowLoads(config.space, *state.topology);
+  const pb::SnapshotRecord& totals = state.head.totals();
+  const double mean_label_bytes = 1.0 * totals.label_bytes() / std::max<uint64_t>(totals.item_count(), 1);
+  const engine::RowLoads loads = engine::EstimateRowLoads(config.space, *state.topology, mean_label_bytes);
   const pb::RecordProgress& progress = state.head.record_progress();
   LogRange range;
   uint64_t byte_count = 0;
@@ -80,6 +83,7 @@ LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, 
       if (!fits || first_row > 0) {
         range.slice.emplace().set_first_row(first_row);
         range.slice->set_max_bytes(free_bytes);
+        range.slice->set_mean_label_bytes(mean_label_bytes);
         return range;
       }
       free_bytes -= load;

@@ -62,6 +62,12 @@ TEST_F(LogRangeTest, ItemsThatSpreadOverTheShardsTakeLargerRoundsUntilUsersExist
   EXPECT_EQ(ChooseRange(kEntryItemCount, 15, kNodeCount).entries.size(), 2);
 }
 
+TEST_F(LogRangeTest, ItemsMayBringTheirStoredLabels) {
+  state_.head.mutable_totals()->set_item_count(100);
+  state_.head.mutable_totals()->set_label_bytes(1'000'000);
+  EXPECT_EQ(ChooseRange(kEntryItemCount, 0, kNodeCount).slice.value().mean_label_bytes(), 10'000);
+}
+
 TEST_F(LogRangeTest, SpreadItemsAreLimitedByTheNodesThatScatterThem) {
   EXPECT_EQ(ChooseRange(kEntryItemCount, 15, /*writer_count=*/1).entries.size(), 2);
   EXPECT_EQ(ChooseRange(kEntryItemCount, 15, /*writer_count=*/3).entries.size(), 6);

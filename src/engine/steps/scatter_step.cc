@@ -54,6 +54,7 @@ class RequestScatterer {
     std::vector<WriteBatchReader::RequestFields> requests = reader.ListRequests();
     const pb::LogEntry& entry = input.entry();
     SNAPKNN_CHECK(requests.size() == entry.request_count());
+    loads_ = EstimateRowLoads(context_.space, context_.topology, input.slice().mean_label_bytes());
     slice_ = {input.slice().first_row(), input.has_slice() ? input.slice().max_bytes() : HUGE_VAL};
     for (uint32_t index = 0; index < requests.size(); ++index) {
       if (!std::ranges::binary_search(entry.skipped_indices(), index))
@@ -171,7 +172,7 @@ class RequestScatterer {
   }
 
   StepContext& context_;
-  const RowLoads loads_ = EstimateRowLoads(context_.space, context_.topology);
+  RowLoads loads_ = {};
   Slice slice_;
   PrimarySender<ItemInserts> item_inserts_{context_};
   PrimarySender<ItemUpdates> item_updates_{context_};
