@@ -29,6 +29,7 @@ struct Options {
   size_t new_item_count = 30'000;
   size_t query_count = 4096;
   size_t run_count = 3;
+  bool omits_filters = false;
   IndexTuning tuning;
 };
 
@@ -100,7 +101,8 @@ void MeasureWorkload(const Options& options, const std::string& name) {
   ThreadPool pool(std::thread::hardware_concurrency());
   index::CategorizedItemIndex items(space, row_store::GetUnlimitedRowCache(), options.tuning);
   InsertItems(items, ReadRows(*source, labels, false, 0, options.item_count), pool);
-  BallRows users = ReadRows(*source, labels, true, 0, options.user_count);
+  const benchmarking::LabelSource filters = options.omits_filters ? benchmarking::LabelSource() : labels;
+  BallRows users = ReadRows(*source, filters, true, 0, options.user_count);
   const index::JoinResult lists = SearchUsers(items, users, pool);
   std::vector<uint32_t> lengths(options.user_count);
   for (const index::Hit& hit : lists.hits) {
@@ -112,7 +114,7 @@ void MeasureWorkload(const Options& options, const std::string& name) {
   balls.IndexBalls(pool);
 
   ParallelRunner runner;
-  const BallRows queries = ReadRows(*source, labels, true, 0, options.query_count);
+  const BallRows queries = ReadRows(*source, filters, true, 0, options.query_count);
   const BallRows new_items = ReadRows(*source, labels, false, options.item_count, options.new_item_count);
   fmt::print("{:10}", name);
   MeasureJoin("search", options.run_count, [&] { return SearchUsers(items, queries, runner); });
@@ -139,6 +141,7 @@ int RunBenchmark(int argc, char** argv) {
   app.add_option("--queries", options.query_count, "Users of the search");
   app.add_option("--runs", options.run_count, "Runs of each join");
   app.add_option("--category-prefix", options.tuning.category_prefix, "As for `snapknn node`");
+  app.add_flag("--omit-filters", options.omits_filters, "The items have labels, but no user has a filter");
   CLI11_PARSE(app, argc, argv);
   SetAllocatorMode(AllocatorMode::kFast);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);

@@ -229,9 +229,9 @@ void AddNodeCommand(CLI::App& app) {
                     "Allow listeners beyond loopback without TLS and passwords");
   AddDurationFlag(*command, "--stop-timeout", flags->stop_timeout,
                   "Longest handover of the node's work after SIGTERM; 0: none");
-  // Only benchmarks need this flag (docs/benchmarks.md), so the help omits it.
   command->add_option("--category-prefix", flags->category_prefix,
                       "Give each frequent label with this prefix, such as lang:, its own indexes");
+  // Only benchmarks need this flag (docs/benchmarks.md), so the help omits it.
   command->add_option("--refit-turnover", flags->refit_turnover)->check(CLI::PositiveNumber)->group("");
   AddConfigFlags(*command, flags->config);
   AddSettingsSources(*command);
