@@ -25,9 +25,13 @@ MIN_BULK_ITEMS_PER_SECOND = 1000
 
 
 def build_node_flags(seed: int, overrides: dict[str, str]) -> list[object]:
-    """Six consecutive seeds cover each metric with scheduled and with requested snapshots."""
+    """Six consecutive seeds cover each metric with scheduled and with requested snapshots.
+
+    Half of the seeds give the frequent languages their own indexes.
+    """
     interval, window = ("0", "0") if seed % 2 else ("400ms", "15s")
     settings = {"dimension": 8, "k": 8, "exclusion-limit": 20, "metric": METRICS[seed % len(METRICS)]}
+    settings |= {"category-prefix": "lang:"} if seed % 4 >= 2 else {}
     settings |= {"snapshot-interval": interval, "window": window} | overrides
     return [f"--{name}={value}" for name, value in settings.items()]
 

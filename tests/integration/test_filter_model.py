@@ -13,10 +13,10 @@ from tests.support.write import Write
 class LabelWriter(RandomWriter):
     """The inherited writes have no labels, so they remove those of replaced items and keep the filters."""
 
-    def __init__(self, checked):
+    def __init__(self, checked, item_count):
         super().__init__(checked)
         self.labels = LabelSource(self.generator)
-        self.insert_items(self.source.draw_vectors(2500))
+        self.insert_items(self.source.draw_vectors(item_count))
         # Rows with one vector differ only in their labels or filters.
         self.insert_items(self.source.draw_vectors(2).repeat(50, axis=0))
         for vectors in (self.source.draw_vectors(400), self.source.draw_viral_users(2).repeat(50, axis=0)):
@@ -66,10 +66,15 @@ class LabelWriter(RandomWriter):
         return record
 
 
-@pytest.mark.parametrize("metric", METRICS)
-def test_filtered_lists_equal_brute_force(start_cluster, metric):
+@pytest.mark.parametrize(
+    ("metric", "category_prefix"), [*((metric, "") for metric in METRICS), ("l2", "lang:")]
+)
+def test_filtered_lists_equal_brute_force(start_cluster, monkeypatch, metric, category_prefix):
+    """A label needs 256 items on one node to become a category. One of the languages lacks the prefix."""
+    if category_prefix:
+        monkeypatch.setenv("SNAPKNN_CATEGORY_PREFIX", category_prefix)
     cluster = start_cluster(metric=metric, exclusion_limit=3)
-    writer = LabelWriter(CheckedCluster(cluster))
+    writer = LabelWriter(CheckedCluster(cluster), item_count=6000 if category_prefix else 2500)
     writer.run_snapshots(3, size=60)
     burst_ids = writer.insert_items(writer.source.draw_viral_items(400))
     writer.run_snapshots(1, size=20)
