@@ -118,6 +118,20 @@ TEST_P(EvacuationTest, EvacuatesTwoNodesAtOnce) {
   EXPECT_EQ(CountNewProbes("lost_owner_replaced"), 0);
 }
 
+TEST_P(EvacuationTest, LeavesALiveCopyOfEverySegment) {
+  cluster_->AddMachine();
+  cluster_->AddMachine();
+  for (const size_t machine : {kNodeCount, kNodeCount + 1})
+    ASSERT_LT(MeasureTimeUntil([&] { return IsReady(machine); }), 2min);
+  // A writer stores a segment on its own disk and on those of its successors.
+  for (size_t machine = 0; machine < 3; ++machine) StartStop(machine);
+  EXPECT_LT(MeasureStopSeconds(), 60);
+  EXPECT_EQ(CountNewProbes("evacuated_node_left"), 3);
+  AdvanceTime(2s);
+  EXPECT_EQ(GetStatus(kNodeCount).GetValue().unavailable_segment_count(), 0);
+  EXPECT_GT(CountNewProbes("segment_evacuated"), 0);
+}
+
 TEST_P(EvacuationTest, StopOfAMajorityOrOfAllNodesWaitsForNothing) {
   for (const size_t count : {size_t{3}, kNodeCount}) {
     DelayShardLoads(1h);

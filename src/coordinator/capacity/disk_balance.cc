@@ -28,7 +28,9 @@ DiskBalance::DiskBalance(const rpc::Topology& topology, std::span<const pb::Node
   double limit_bytes = 0;
   for (const pb::NodeStatus& usage : usages) {
     const rpc::NodeId node = topology.FindNode(usage.name());
-    if (!topology.IsLive(node) || topology.GetMember(node).is_draining()) continue;
+    if (!topology.IsLive(node) || topology.GetMember(node).is_draining() ||
+        topology.GetMember(node).is_evacuating())
+      continue;
     used_bytes += disks_[node].used_bytes = static_cast<double>(usage.disk_bytes());
     limit_bytes += disks_[node].limit_bytes = std::max(1.0, static_cast<double>(usage.disk_limit_bytes()));
     disks_[node].has_limit = usage.disk_limit_bytes() > 0;

@@ -97,7 +97,7 @@ class EpochStarter {
   DomainPolicy& domains_;
   const Capacity& capacity_;
   PartitionMover mover_;
-  EvacuationPlanner evacuations_{state_, membership_, capacity_};
+  EvacuationPlanner evacuations_{state_, membership_, capacity_, repair_};
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;
   Duration last_drain_time_{};

@@ -13,9 +13,14 @@ bool EvacuationPlanner::IsStopping(const pb::Member& process) const {
   return record.is_stopping && record.member.incarnation() == process.incarnation();
 }
 
-bool EvacuationPlanner::IsEvacuated(rpc::NodeId node) const {
-  const pb::Placement& placement = state_.topology->GetPlacement();
-  return state_.topology->GetMember(node).is_evacuating() && !OwnsRows(placement, node);
+std::vector<rpc::NodeId> EvacuationPlanner::ListEvacuatedNodes() const {
+  std::vector<rpc::NodeId> nodes;
+  for (const rpc::NodeId node : state_.topology->GetLiveNodes()) {
+    if (state_.topology->GetMember(node).is_evacuating() && !OwnsRows(state_.topology->GetPlacement(), node))
+      nodes.push_back(node);
+  }
+  if (!nodes.empty() && repair_.NeedsEvacuatingNodes()) nodes.clear();
+  return nodes;
 }
 
 std::string EvacuationPlanner::DescribeRefusal() {
@@ -50,14 +55,13 @@ bool EvacuationPlanner::IsPlacementOutdated() {
   bool has_request = false;
   bool has_new_request = false;
   for (const rpc::NodeId node : state_.topology->GetLiveNodes()) {
-    if (IsEvacuated(node)) return true;
     const pb::Member& member = state_.topology->GetMember(node);
     if (!RequestsEvacuation(member)) continue;
     has_request = true;
     has_new_request |= !member.is_evacuating();
   }
   if (!has_request) accepted_receivers_.clear();
-  return has_new_request && DescribeRefusal().empty();
+  return (has_new_request && DescribeRefusal().empty()) || !ListEvacuatedNodes().empty();
 }
 
 void EvacuationPlanner::UpdateProcesses(std::vector<pb::Member>& processes) {
@@ -65,8 +69,12 @@ void EvacuationPlanner::UpdateProcesses(std::vector<pb::Member>& processes) {
       std::ranges::any_of(processes, std::bind_front(&EvacuationPlanner::RequestsEvacuation, this)) &&
       DescribeRefusal().empty();
   for (pb::Member& process : processes) process.set_is_evacuating(is_accepted && RequestsEvacuation(process));
+  if (!is_accepted) return;
+  const std::vector<rpc::NodeId> evacuated_nodes = ListEvacuatedNodes();
   std::erase_if(processes, [&](const pb::Member& process) {
-    const bool leaves = process.is_evacuating() && IsEvacuated(state_.topology->FindNode(process.name()));
+    const bool leaves =
+        process.is_evacuating() &&
+        std::ranges::binary_search(evacuated_nodes, state_.topology->FindNode(process.name()));
     if (leaves) CountProbe("evacuated_node_left");
     return leaves;
   });

@@ -1,16 +1,19 @@
 // The coordinator's part of a planned stop. A stopping node is marked in the placement, so planned moves take
-// its shards and partitions, and it leaves between two rounds once it has none. Its segments stay.
+// its shards and partitions, and it leaves between two rounds once it has none. Its segments stay,
+// and only those get another copy that would have no live one.
 #pragma once
 
 #include "coordinator/capacity/capacity.h"
 #include "coordinator/membership/membership.h"
+#include "coordinator/segments/segment_repair.h"
 
 namespace snapknn::coordinator {
 
 class EvacuationPlanner {
  public:
-  EvacuationPlanner(const ClusterState& state, const Membership& membership, const Capacity& capacity)
-      : state_(state), membership_(membership), capacity_(capacity) {}
+  EvacuationPlanner(const ClusterState& state, const Membership& membership, const Capacity& capacity,
+                    const SegmentRepair& repair)
+      : state_(state), membership_(membership), capacity_(capacity), repair_(repair) {}
 
   // Returns why the nodes that are not stopping cannot take over from the others, or an empty string.
   std::string DescribeRefusal();
@@ -26,11 +29,12 @@ class EvacuationPlanner {
   bool RequestsEvacuation(const pb::Member& process) const {
     return IsStopping(process) && membership_.IsLive(process) && !membership_.IsCoordinator(process);
   }
-  bool IsEvacuated(rpc::NodeId node) const;
+  std::vector<rpc::NodeId> ListEvacuatedNodes() const;
 
   const ClusterState& state_;
   const Membership& membership_;
   const Capacity& capacity_;
+  const SegmentRepair& repair_;
   // These nodes had the capacity for all rows. That is checked once, because rows exist twice while they
   // move.
   std::vector<rpc::NodeId> accepted_receivers_;

@@ -20,7 +20,15 @@ constexpr size_t kIdsPerRemoval = 256;
 using Holders = SegmentDirectory::Holders;
 
 bool IsRepairTarget(const rpc::Topology& topology, rpc::NodeId node) {
-  return topology.IsLive(node) && !topology.GetMember(node).is_draining();
+  const pb::Member& member = topology.GetMember(node);
+  return topology.IsLive(node) && !member.is_draining() && !member.is_evacuating();
+}
+
+// Returns whether a segment would have no live copy once the evacuating nodes have left.
+bool DependsOnEvacuatingNodes(const rpc::Topology& topology, const Holders& holders) {
+  const auto is_evacuating = [&](rpc::NodeId node) { return topology.GetMember(node).is_evacuating(); };
+  const auto stays_live = [&](rpc::NodeId node) { return topology.IsLive(node) && !is_evacuating(node); };
+  return std::ranges::any_of(holders, is_evacuating) && std::ranges::none_of(holders, stays_live);
 }
 
 }  // namespace
@@ -200,6 +208,11 @@ bool SegmentRepair::AreCopiesReplaced(rpc::NodeId node) const {
   return segments_.CountSegments(needs_repair) == 0;
 }
 
+bool SegmentRepair::NeedsEvacuatingNodes() const {
+  return segments_.CountSegments(
+             [&](const Holders& holders) { return DependsOnEvacuatingNodes(*state_.topology, holders); }) > 0;
+}
+
 void SegmentRepair::UpdateAvailability() {
   std::erase_if(inventory_stops_, [&](auto& entry) {
     const auto [node, incarnation] = entry.first;
@@ -291,6 +304,7 @@ Task<std::vector<SegmentRepair::Copy>> SegmentRepair::PlanCopies() {
   const bool awaits_holder =
       std::ranges::any_of(unknown_holders_, [&](rpc::NodeId node) -> bool { return is_counted[node]; });
   const auto needs_repair = [&](const Holders& holders) {
+    if (DependsOnEvacuatingNodes(*topology, holders)) return true;
     const Holders counted = SegmentDirectory::FilterHolders(holders, is_counted);
     return !rule.IsRepaired(counted) && (!awaits_holder || counted.size() <= 1) &&
            std::ranges::any_of(holders, [&](rpc::NodeId node) { return topology->IsLive(node); });
@@ -304,7 +318,10 @@ Task<std::vector<SegmentRepair::Copy>> SegmentRepair::PlanCopies() {
   uint64_t moved_bytes = 0;
   const auto plan_copy = [&](segments::SegmentId id, const SegmentDirectory::Entry& entry) {
     if (!needs_repair(entry.nodes)) return;
-    const Holders counted = SegmentDirectory::FilterHolders(entry.nodes, is_counted);
+    const bool is_last_copy_leaving = DependsOnEvacuatingNodes(*topology, entry.nodes);
+    if (is_last_copy_leaving) CountProbe("segment_evacuated");
+    const Holders counted =
+        is_last_copy_leaving ? Holders() : SegmentDirectory::FilterHolders(entry.nodes, is_counted);
     // A copy for another failure domain makes one of the old copies a surplus, so it is a move.
     const bool is_move = counted.size() >= rule.GetCopyCount();
     if (is_move && moved_bytes >= kMaxMovedBytesPerPass) return;

@@ -42,10 +42,12 @@ class SegmentRepair {
   // Compares inventories and copies segments until the term ends.
   Task<> RunRepairs();
 
-  // Applies CopyRule::IsFullyReplicated to the copies on live nodes that are not draining.
+  // Applies CopyRule::IsFullyReplicated to the copies on live nodes that are neither draining nor evacuating.
   uint64_t CountUnderReplicatedSegments() const;
   // Returns whether those copies suffice for the draining `node` to leave.
   bool AreCopiesReplaced(rpc::NodeId node) const;
+  // Returns whether the evacuating nodes have the last live copies of a segment. The repair adds another.
+  bool NeedsEvacuatingNodes() const;
   // Returns whether the node's process has started without its copies, and the repair still restores them.
   bool IsRestoringCopies(rpc::NodeId node) const { return nodes_with_lost_copies_.contains(node); }
   // Takes IsRestoringCopies over from the previous coordinator, with the first heartbeat of a live process.
