@@ -5,6 +5,7 @@
 Add an archive with each release that changes a format. Never rewrite one, and never change the history below.
 """
 
+import dataclasses
 import shutil
 import struct
 import sys
@@ -30,10 +31,11 @@ TOKEN = "unpublished"
 # The binary that wrote "0.3.0-runs" had Tuning::max_unpacked_segment_count = 40, so it wrote delta runs.
 # A development build of 0.6.0 wrote "format-6".
 ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0", "0.3.0", "0.3.0-runs", "0.4.0", "0.5.0", "format-6"]
+ARCHIVE_NAMES += ["0.6.0", "0.6.0-compacted"]
 TOKEN_REVISION, FEED_REVISION, ERASURE_REVISION, DELTA_RUN_REVISION = 1, 2, 3, 4
-PACKED_COMPACTION_REVISION, BITMAP_REVISION = 6, 7
+PACKED_COMPACTION_REVISION, BITMAP_REVISION, LABEL_REVISION = 6, 7, 8
 # These have a short --erase-timeout, under which no change record is a bitmap.
-COMPACTED_ARCHIVE_NAMES = {"0.5.0"}
+COMPACTED_ARCHIVE_NAMES = {"0.5.0", "0.6.0-compacted"}
 ERASE_TIMEOUT_S = 10
 
 
@@ -66,6 +68,30 @@ def create_history(revision):
                 deleted_user_ids=[100 + index],
             )
         )
+    if revision >= LABEL_REVISION:
+        history.append(
+            Write(
+                item_ids=range(4000, 4300),
+                item_vectors=draw_vectors(300),
+                labels=[[f"lang:{index % 3}", f"créateur:{index % 50}"] for index in range(300)],
+                relabeled_item_ids=range(2000, 2050),
+                relabeled_labels=[["lang:0"]] * 50,
+                filtered_user_ids=[*range(20, 60), *range(150, 160)],
+                filters=[
+                    {"any_of": [[f"lang:{index % 4}"]], "none_of": ["créateur:7"]} for index in range(50)
+                ],
+            )
+        )
+        history.append(
+            Write(
+                relabeled_item_ids=range(4000, 4030),
+                relabeled_labels=[["lang:3"], []] * 15,
+                user_ids=[20],
+                user_vectors=draw_vectors(1),
+                filtered_user_ids=[21, 22],
+                filters=[{}, {"none_of": ["lang:0"]}],
+            )
+        )
     if revision >= FEED_REVISION:
         for index in range(4):
             history.append(
@@ -77,6 +103,14 @@ def create_history(revision):
                     source=(f"partition-{index % 2}", index // 2, index // 2 + 1),
                 )
             )
+    if revision >= LABEL_REVISION:
+        history[-1] = dataclasses.replace(
+            history[-1],
+            relabeled_item_ids=range(600, 700),
+            relabeled_labels=[["lang:1"]] * 100,
+            filtered_user_ids=[70],
+            filters=[{"any_of": [["lang:1"]]}],
+        )
     return history[:-1], history[-1]
 
 

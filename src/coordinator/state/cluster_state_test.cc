@@ -1,5 +1,6 @@
 #include "coordinator/state/cluster_state.h"
 
+#include <google/protobuf/unknown_field_set.h>
 #include <gtest/gtest.h>
 
 namespace snapknn::coordinator::cluster_state_test {
@@ -26,6 +27,20 @@ TEST(TransactionTest, FinalEffectsSeeTheCopiesOfEveryAdoptedSegment) {
   transaction.PutRow(state.log, 1, record);
   transaction.ApplyToState();
   EXPECT_EQ(copy_count, 1);
+}
+
+TEST(TransactionTest, DropsTheFieldsOfANewerRelease) {
+  ClusterState state;
+  pb::Placement placement;
+  placement.mutable_plan()->add_groups()->add_nodes(0);
+  pb::Member& member = *placement.add_members();
+  member.set_incarnation(7);
+  const std::string known_bytes = placement.SerializeAsString();
+  pb::Member::GetReflection()->MutableUnknownFields(&member)->AddVarint(1000, 1);
+  Transaction transaction(state);
+  transaction.PutRow(state.placement, 0, placement);
+  transaction.ApplyToState();
+  EXPECT_EQ(state.placement.rows.at(0).SerializeAsString(), known_bytes);
 }
 
 }  // namespace
