@@ -126,7 +126,7 @@ def test_rolling_upgrade_and_rollback_keep_every_promise(tmp_path, node_count, b
             "--duration-s",
             "3600",
         ]
-        command += ["--user-count", "300", "--storm-period-s", "2"]
+        command += ["--storm-period-s", "2"]
         command += ["--recovery-timeout-s", str(TIMEOUT_S), "--endpoints", *cluster.endpoints[:8]]
         with subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY) as load:
             try:
