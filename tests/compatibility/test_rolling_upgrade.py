@@ -63,7 +63,9 @@ class RollingCluster(Cluster):
         coordinator = self.get_status()["coordinator"]
         nodes = sorted(self.list_processes("node"), key=lambda node: node.name == coordinator)
         batches = [nodes[start : start + batch_size] for start in range(0, len(nodes), batch_size)]
-        for batch in [[member] for member in self.list_processes("metadata")] + batches:
+        for batch, member in zip(batches, self.list_processes("metadata"), strict=False):
+            batch.append(member)
+        for batch in batches:
             self.stop_processes(batch)
             self.start_with(binary, "--no-wait")
             yield self.wait_for_snapshots()
