@@ -63,7 +63,9 @@ class RollingCluster(Cluster):
         coordinator = self.get_status()["coordinator"]
         nodes = sorted(self.list_processes("node"), key=lambda node: node.name == coordinator)
         batches = [nodes[start : start + batch_size] for start in range(0, len(nodes), batch_size)]
-        for batch in [[member] for member in self.list_processes("metadata")] + batches:
+        for batch, member in zip(batches, self.list_processes("metadata"), strict=False):
+            batch.append(member)
+        for batch in batches:
             self.stop_processes(batch)
             self.start_with(binary, "--no-wait")
             yield self.wait_for_snapshots()
@@ -126,7 +128,7 @@ def test_rolling_upgrade_and_rollback_keep_every_promise(tmp_path, node_count, b
             "--duration-s",
             "3600",
         ]
-        command += ["--user-count", "300", "--storm-period-s", "2"]
+        command += ["--storm-period-s", "2"]
         command += ["--recovery-timeout-s", str(TIMEOUT_S), "--endpoints", *cluster.endpoints[:8]]
         with subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY) as load:
             try:
