@@ -74,8 +74,9 @@ def read_statuses(path: Path) -> list[Status]:
     return statuses
 
 
-def get_period_name(status: Status) -> str:
-    if status["snapshot"]["user_count"] > 0 and status["pending_search_count"] == 0:
+def get_period_name(status: Status, final_user_count: int) -> str:
+    # A snapshot during the load of the users has only a part of them.
+    if status["snapshot"]["user_count"] >= max(final_user_count, 1):
         return "snapshots"
     if status["has_users"]:
         return "join"
@@ -90,7 +91,7 @@ def split_periods(statuses: list[Status]) -> dict[str, list[Status]]:
         if periods:
             periods[name].append(status)
         if name != "snapshots":
-            name = get_period_name(status)
+            name = get_period_name(status, statuses[-1]["snapshot"]["user_count"])
         periods.setdefault(name, [status])
     return periods
 
