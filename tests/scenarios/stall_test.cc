@@ -415,7 +415,9 @@ TEST_P(StallTest, KeepsTheBusiestOfSeveralBusyNodes) {
   ExpectNoQuarantine();
 }
 
-TEST_P(StallTest, KeepsABusyNodeWhoseCpuUseDipsRepeatedly) {
+using DippingLoadTest = StallTest;
+
+TEST_P(DippingLoadTest, KeepsABusyNodeWhoseCpuUseDipsRepeatedly) {
   GetTargetConditions().min_busy_job_duration = 1s;
   // The load outlasts the last measurement of ExpectNoQuarantine.
   for (Duration delay = 0s; delay < 4min; delay += 2700ms) {
@@ -461,6 +463,8 @@ TEST_P(StallTest, AdvisesABackupOnlyOnceNoNodeCanHaveTheSegments) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StallTest, testing::Range(0, 6));
+// With the last two seeds, two consecutive speed tests end in dips.
+INSTANTIATE_TEST_SUITE_P(Seeds, DippingLoadTest, testing::Values(0, 1, 2, 3, 4, 5, 37, 79));
 
 class SpilledStallTest : public StallTest {
  protected:

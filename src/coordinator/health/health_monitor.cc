@@ -238,7 +238,9 @@ Task<bool> HealthMonitor::TestNodes() {
     return membership_.GetRecords().at(processes[index].name());
   };
   pb::TimeSpeedTestsRequest request;
+  std::vector<double> start_cpu_shares;
   for (size_t index = 0; index < processes.size(); ++index) {
+    start_cpu_shares.push_back(get_record(index).load.cpu_share());
     *request.add_destinations() = rpc::EncodeDestination(rpc::GetDestination(processes[index]));
     if (!get_record(index).quarantine && !IsSuspect(get_record(index)))
       policy_.ClearReports(Detector::kActiveTests, processes[index].name());
@@ -253,9 +255,12 @@ Task<bool> HealthMonitor::TestNodes() {
   }
 
   std::vector<SpeedSample> samples;
-  for (size_t index = 0; const pb::TimeSpeedTestsReply::Test& test : reply.GetValue().tests())
-    samples.push_back(
-        {std::chrono::microseconds(test.duration_us()), get_record(index++).load, test.error()});
+  for (size_t index = 0; const pb::TimeSpeedTestsReply::Test& test : reply.GetValue().tests()) {
+    // A long test may end in a dip of the load that has delayed it.
+    pb::NodeLoad load = get_record(index).load;
+    load.set_cpu_share(std::max(load.cpu_share(), start_cpu_shares[index++]));
+    samples.push_back({std::chrono::microseconds(test.duration_us()), std::move(load), test.error()});
+  }
   const std::vector<Speed> speeds = CompareSpeeds(samples, median_load_);
   std::vector<size_t> quarantined_indices;
   for (size_t index = 0; index < speeds.size(); ++index) {
