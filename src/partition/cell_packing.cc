@@ -16,14 +16,18 @@ namespace {
 constexpr double kFixedPairsPerItem = 400'000;
 // The users are assumed to be distributed like the items, with the weight of this many sampled balls.
 constexpr double kPriorBallCount = 1024;
+// Every member of a group answers all of its region's queries, so a larger group does not make up for more
+// users. A region stops growing at this multiple of the mean region's users.
+constexpr double kMaxUserSkew = 1.75;
 
 // Greedy hypergraph growing: a region starts at the heaviest free cell, and takes the cells that add the
 // fewest new balls. Each region gets its share of both the items and the work, so a popular topic, which has
 // much work per item, is packed with many small ones.
 class RegionGrower {
  public:
-  RegionGrower(const CellSet& cells, const CellProfile& profile)
+  RegionGrower(const CellSet& cells, const CellProfile& profile, double max_user_share)
       : profile_(profile),
+        max_user_share_(max_user_share),
         centroids_(cells.GetCentroids().data(), cells.GetTransform().space.dimension, cells.GetCellCount()),
         free_cells_(cells.GetCellCount()) {
     std::iota(free_cells_.begin(), free_cells_.end(), 0);
@@ -42,12 +46,15 @@ class RegionGrower {
     Load capacity{fraction * free_load_.item_share, fraction * free_load_.work_share};
     work_slack_ = kWorkSlack * capacity.work_share;
     light_density_ = MeasureLightDensity();
+    double free_user_share = max_user_share_;
     std::optional<uint32_t> cell = free_cells_.front();
     while (cell && free_cells_.size() > later_region_count) {
       AddCell(*cell, region);
+      free_user_share -= EstimateUserShare(*cell);
       capacity.item_share -= profile_.item_shares[*cell];
       capacity.work_share -= profile_.work_shares[*cell];
-      cell = later_region_count > 0 || free_cells_.empty() ? FindNextCell(capacity) : free_cells_.front();
+      cell = later_region_count > 0 || free_cells_.empty() ? FindNextCell(capacity, free_user_share)
+                                                           : free_cells_.front();
     }
     region.ball_share =
         has_ball_.empty() ? 1 : static_cast<double>(std::ranges::count(has_ball_, true)) / has_ball_.size();
@@ -87,6 +94,11 @@ class RegionGrower {
       return (item_share += profile_.item_shares[cell]) >= free_load_.item_share / 4;
     }));
   }
+
+  // A region prefers the cells that few sampled balls cross, so their sampled users are too few as well.
+  double EstimateUserShare(uint32_t cell) const {
+    return std::max(profile_.user_shares[cell], profile_.item_shares[cell]);
+  }
   double GetDensity(uint32_t cell) const { return profile_.work_shares[cell] / profile_.item_shares[cell]; }
 
   // Returns whether the cell brings the remaining capacity closer to 0, and leaves enough capacity for work
@@ -99,14 +111,14 @@ class RegionGrower {
            (GetDensity(cell) - light_density_) * item_share <= std::max(2 * spare_work, 0.0);
   }
 
-  std::optional<uint32_t> FindNextCell(Load capacity) const {
+  std::optional<uint32_t> FindNextCell(Load capacity, double free_user_share) const {
     // Above this cost, most of a cell's balls are new to the region, so any other cell would serve as well.
     constexpr float kUnrelatedCost = 0.5F;
     std::optional<uint32_t> best_cell;
     std::optional<uint32_t> heaviest_cell;
     float best_cost = std::numeric_limits<float>::infinity();
     for (const uint32_t cell : free_cells_) {
-      if (!FitsCapacity(cell, capacity)) continue;
+      if (EstimateUserShare(cell) > free_user_share || !FitsCapacity(cell, capacity)) continue;
       if (!heaviest_cell) heaviest_cell = cell;
       // The distance counts as a fraction of one more ball, so it decides where the sample does not.
       const float cost = (new_ball_counts_[cell] + distances_[cell]) / (profile_.ball_counts[cell] + 1);
@@ -120,6 +132,7 @@ class RegionGrower {
   }
 
   const CellProfile& profile_;
+  const double max_user_share_;
   Eigen::Map<const Eigen::MatrixXf> centroids_;
   Load free_load_{1, 1};
   std::vector<uint32_t> free_cells_;  // The cell with the most work is first.
@@ -183,7 +196,7 @@ CellProfile MeasureCells(const CellSet& cells, std::span<const float> items, ind
 
 std::vector<PackedRegion> PackCells(const CellSet& cells, const CellProfile& profile, uint32_t region_count,
                                     uint32_t node_count) {
-  RegionGrower grower(cells, profile);
+  RegionGrower grower(cells, profile, kMaxUserSkew / region_count);
   std::vector<PackedRegion> regions;
   for (; region_count > 0; --region_count) {
     const uint32_t group_size = (node_count + region_count - 1) / region_count;

@@ -193,6 +193,28 @@ TEST(PlannerTest, BalancesTheUsersAndKeepsTopicsWholeIfFewPairsAreScanned) {
   EXPECT_LT(copies.item_skew, 1.2);
 }
 
+// The searches before the initial plan reach every node, so they overstate the scanned pairs.
+TEST(PlannerTest, LimitsTheUsersOfARegionIfManyPairsAreScanned) {
+  constexpr uint32_t kNodeCount = 43;
+  const workload::StormSource source(
+      workload::CreateSyntheticSource({.distribution = workload::Distribution::kSeparated}),
+      {.fan_share = 1.0 / 15});
+  const SampleSizes sizes = GetSampleSizes(kSpace, kNodeCount);
+  const Sample sample(source, 0, sizes.item_count, sizes.ball_count, 0.15);
+  PlannerInput input = sample.CreateInput(kNodeCount);
+  input.item_count = 200'000'000;
+  input.user_count = 30'000'000;
+  const PlannerOutput plan = CreateCheckedPlan(input);
+
+  const Sample new_sample(source, 1'000'000, 40'000, 40'000, 0.15);
+  ParallelRunner runner;
+  std::vector<double> user_skews(plan.group_sizes.size());
+  for (const uint32_t region : plan.regions.FindHomeRegions(new_sample.users, runner))
+    user_skews[region] += 1.0 * user_skews.size() / new_sample.ids.size();
+  EXPECT_THAT(user_skews, testing::Each(testing::Lt(2)));
+  EXPECT_LT(MeasureCopies(plan, new_sample).item_skew, 1.25);
+}
+
 // One cell has the fans, and a group of the usual size would do 14 times the mean work in a burst.
 TEST(PlannerTest, SizesTheGroupOfAPopularCellByItsUsers) {
   constexpr uint32_t kNodeCount = 420;
