@@ -29,6 +29,9 @@ struct Tuning {
   double min_recompute_hit_count = 1e7;
   // The users that one node searches in one round. CreateTuning raises it for a node of many threads.
   uint32_t searches_per_round = 16'384;
+  uint64_t query_sender_count = 40;  // A node has memory for the queries of this many nodes' full rounds.
+  // A round is sized to use this fraction of the busiest region's quota, so that a node rarely defers users.
+  double planned_quota_fraction = 0.75;
   // A changed user's search gets a seed (engine/steps/bound_seeds.h) if searches scan at least this many
   // pairs. Smaller searches save less than the seed costs.
   uint64_t min_seeded_pair_count = 1'000'000;

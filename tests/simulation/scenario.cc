@@ -70,6 +70,11 @@ Tuning DrawTuning(Random& random) {
   tuning.max_round_load_bytes = 20 * tuning.round_bytes_per_node;
   lower_value(tuning.backlog_bytes_per_node, {4000, 40'000});
   lower_value(tuning.searches_per_round, {8, 40});
+  // Rounds that are sized beyond the quota of a region defer users.
+  if (tuning.searches_per_round < Tuning().searches_per_round) {
+    tuning.query_sender_count = 2;
+    tuning.planned_quota_fraction = 4;
+  }
   lower_value(tuning.delta_bytes, {500, 10'000});
   lower_value(tuning.round_buffer_bytes, {2000, 20'000});
   lower_value(tuning.partition_page_bytes, {500, 3000});

@@ -133,22 +133,18 @@ uint32_t RoundRunner::GetSearchLimit(const Round& round) const {
     return std::min(quota, 1 + replanner_.GetBallSampleSize() / node_count);
   // A verification cannot defer a user, because its position advances in the merge step.
   if (!GetListVerification(state_).is_complete()) return quota;
-  // The margin keeps the nodes from deferring users when the busiest region's share varies.
-  constexpr double kPlannedQuotaFraction = 0.75;
-  return std::clamp<double>(kPlannedQuotaFraction * quota / busiest_region_fraction_, quota,
-                            GetQueryQuota(1));
+  return std::clamp<double>(term_.GetTuning().planned_quota_fraction * quota / busiest_region_fraction_,
+                            quota, GetQueryQuota(1));
 }
 
-// A node has memory for this many full shares of queries. They arrive at once, before any of them can spill,
-// so their bytes are limited too.
+// The queries arrive at once, before any of them can spill, so their bytes are limited too.
 uint32_t RoundRunner::GetQueryQuota(uint64_t sender_count) const {
-  constexpr uint64_t kMaxSenderCount = 40;
   const Tuning& tuning = term_.GetTuning();
   const uint64_t query_bytes =
       sizeof(uint64_t) + sizeof(float) * term_.GetConfig().space.dimension + sizeof(Neighbor);
-  return std::max<uint64_t>(
-      1, std::min(tuning.searches_per_round * kMaxSenderCount / std::max(sender_count, kMaxSenderCount),
-                  2 * tuning.max_round_load_bytes / query_bytes / sender_count));
+  return std::max<uint64_t>(1, std::min(tuning.searches_per_round * tuning.query_sender_count /
+                                            std::max(sender_count, tuning.query_sender_count),
+                                        2 * tuning.max_round_load_bytes / query_bytes / sender_count));
 }
 
 // If the new items would replace much of every list, one search per user costs less than their hits and their
