@@ -79,8 +79,11 @@ void AddWorkloadFlags(CLI::App& group, benchmarking::BenchOptions& options) {
   group.add_option("--expiries", options.expiry_count, "Expiries per snapshot (default: as many as inserts)");
   group.add_option("--user-updates", options.user_update_count,
                    "Updates per snapshot (full size: 15,000 per 30 s)");
-  group.add_option("--exclusions", options.exclusion_count,
-                   "Exclusions per snapshot of the scenario consume (full size: 12,000,000 per 30 s)");
+  group.add_option(
+      "--exclusions", options.exclusion_count,
+      "Exclusions per snapshot in the scenario consume, or for --estimate (full size: 12,000,000 per 30 s)");
+  group.add_option("--consumers", options.consumer_count,
+                   "The users that send those exclusions (default: all)");
   group.add_option("--lookup-rate", options.lookup_rate, "Lookups per second (full size: 400,000)");
   group.add_flag("--lookup-scores", options.has_lookup_scores, "The lookups also ask for scores");
   AddRangeFlag(group, "--zipf-exponent", options.zipf_exponent, 0.0, 4.0, "Skew of the lookups; 0: uniform");

@@ -4,6 +4,7 @@
 
 #include "base/allocator.h"
 #include "base/byte_size.h"
+#include "base/error.h"
 #include "base/thread_pool.h"
 #include "cli/config_flags.h"
 
@@ -16,14 +17,22 @@ sizing::TargetLoad ComputeTarget(benchmarking::BenchOptions options,
   options.items_file.clear();
   const std::optional<uint64_t> user_count = std::exchange(options.user_count, {});
   const std::optional<uint64_t> item_count = std::exchange(options.item_count, {});
+  const std::optional<uint64_t> consumer_count = std::exchange(options.consumer_count, {});
   const benchmarking::WorkloadSize size = benchmarking::ComputeWorkloadSize(options, snapshot_interval);
-  const sizing::TargetLoad target{.user_count = user_count.value_or(size.user_count),
-                                  .item_count = item_count.value_or(size.item_count),
-                                  .insert_count = size.insert_count,
-                                  .user_update_count = size.user_update_count,
-                                  .lookup_rate = size.lookup_rate};
+  sizing::TargetLoad target{.user_count = user_count.value_or(size.user_count),
+                            .item_count = item_count.value_or(size.item_count),
+                            .insert_count = size.insert_count,
+                            .user_update_count = size.user_update_count,
+                            .lookup_rate = size.lookup_rate,
+                            .exclusion_count = options.exclusion_count.value_or(0)};
   workload::CheckOptionRange("--users", target.user_count, 1, 1e12);
   workload::CheckOptionRange("--items", target.item_count, 1, 1e12);
+  if (target.exclusion_count == 0) {
+    if (consumer_count) throw Error(ErrorCode::kInvalid, "--consumers needs --exclusions");
+    return target;
+  }
+  target.consumer_count = consumer_count.value_or(target.user_count);
+  workload::CheckOptionRange("--consumers", target.consumer_count, 1, target.user_count);
   return target;
 }
 
@@ -33,8 +42,8 @@ void AddEstimateFlags(CLI::App& command, EstimateFlags& flags) {
   CLI::Option* const estimate =
       command.add_flag("--estimate", flags.is_requested,
                        "Only estimate the machines for the counts and rates above (default: the full size)");
-  for (const char* name : {"--endpoint", "--scenario", "--expiries", "--exclusions", "--write-vectors",
-                           "--verify-samples", "--record-samples"})
+  for (const char* name :
+       {"--endpoint", "--scenario", "--expiries", "--write-vectors", "--verify-samples", "--record-samples"})
     estimate->excludes(name);
   command
       .add_option("--estimate-slices", flags.slices,

@@ -227,7 +227,8 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
       };
       const ListPolicy policy{config_.k, request.list_length(),
                               cap_budget(request.entry_budget(), tuning_.max_entry_budget),
-                              cap_budget(request.delta_quota_bytes(), tuning_.max_delta_quota_bytes)};
+                              cap_budget(request.delta_quota_bytes(), tuning_.max_delta_quota_bytes),
+                              request.extra_entry_budget()};
       StepContext context{*topology_, region_maps_, config_.space, policy, primaries, runner,
                           stop,       inbox_,       outbox,        reply,  buffers_};
       segments = DispatchStep(context, request, write_batches);

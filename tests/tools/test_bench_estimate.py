@@ -43,6 +43,15 @@ def test_files_determine_the_slices_and_the_text_separates_the_extrapolation(tmp
     assert fitted["machine_count"] * 2**29 > fitted["required_memory_bytes"]
 
 
+def test_exclusions_add_searches_and_storage(tmp_path):
+    flags = ("--json", "--exclusions", 33_600, "--consumers", 200_000, "--estimate-slices", 0.0025)
+    result = run_estimate(tmp_path, draw_vectors(5000), draw_vectors(30_000), *flags)
+    fitted = json.loads(result.stdout)["extrapolation"]["fitted"]
+    assert fitted["refill_count"] == pytest.approx(100)
+    assert fitted["core_seconds"] > fitted["exclusion_core_seconds"] > 0
+    assert fitted["disk_bytes"] > 3 * fitted["exclusion_bytes"] == 3 * 200_000 * 4096 * 8
+
+
 def test_a_slice_is_spread_over_the_whole_file(tmp_path):
     """A slice of 25,000 items meets the NaN rows at the end of the file, which a prefix would not."""
     items = draw_vectors(60_000)
@@ -70,6 +79,8 @@ def test_one_slice_of_identical_vectors_is_extrapolated_linearly(tmp_path, metri
         (draw_vectors(5000), ("--estimate-slices", 0.5), "slice 0.5 exceeds 0.0027"),
         (np.zeros((5000, 8)), ("--metric", "cosine"), "is a zero vector"),
         (draw_vectors(5000), ("--scenario", "viral"), "excludes"),
+        (draw_vectors(5000), ("--consumers", 10), "--consumers needs --exclusions"),
+        (draw_vectors(5000), ("--exclusions", 1, "--consumers", 1_000_001), "--consumers"),
     ],
 )
 def test_bad_input_is_refused(tmp_path, users, flags, message):

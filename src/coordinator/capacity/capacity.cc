@@ -13,6 +13,7 @@
 #include "coordinator/capacity/compaction_plan.h"
 #include "coordinator/models/disk_sizes.h"
 #include "coordinator/placement/partition_owners.h"
+#include "engine/shard/neighbor_list.h"
 #include "partition/planner.h"
 
 namespace snapknn::coordinator {
@@ -316,7 +317,12 @@ engine::ListBudgets Capacity::GrantListBudgets(const Backlog& backlog) {
   // The rest of the headroom is left to the writes that arrive during the round.
   constexpr double kGrantedHeadroomFraction = 0.25;
   const engine::ListBudgets min_budgets = engine::GetMinListBudgets(config_);
-  const engine::ListBudgets max_budgets = engine::GetMaxListBudgets(config_);
+  engine::ListBudgets max_budgets = engine::GetMaxListBudgets(config_);
+  const pb::SnapshotRecord& totals = state_.head.totals();
+  max_budgets.entry_budget += std::min<uint64_t>(engine::kMaxConsumerReserve,
+                                                 engine::kMaxReservePerExclusion *
+                                                     (totals.exclusion_count() + backlog.exclusion_count) /
+                                                     (totals.user_count() + 1));
   const uint64_t round = state_.head.round().number() + 1;
   const bool is_retry = std::exchange(grant_, {.round = round}).round == round;
   if (!EnsureUsage()) return min_budgets;
@@ -371,6 +377,26 @@ std::optional<uint32_t> Capacity::ComputeRetryQuota() const {
   const engine::ListGrowth growth = engine::ComputeMaxListGrowth(config_, engine::GetMinListBudgets(config_));
   const double max_copy_bytes = 2 * state_.head.totals().user_count() * growth.shard_round_bytes;
   return static_cast<uint32_t>(std::max(1.0, kMinEditBytes * std::min(1.0, free_bytes / max_copy_bytes)));
+}
+
+double Capacity::EstimateExtraListBytes() const {
+  const double max_entry_count = engine::kMaxReservePerExclusion * state_.head.totals().exclusion_count();
+  if (max_entry_count == 0) return 0;
+  const SegmentSizes& sizes = GetSegmentSizes();
+  const double entry_bytes = sizeof(Neighbor);
+  return std::max(
+      0.0,
+      std::min(
+          {max_entry_count * entry_bytes,
+           state_.head.list_entry_count() * entry_bytes - engine::EstimateListBytes(config_, state_.head),
+           state_.GetShardSegmentBytes() - sizes.pending_checkpoint_bytes - sizes.compacted_bytes}));
+}
+
+uint32_t Capacity::GetExtraEntryBudget(const Backlog& backlog) const {
+  if (!EnsureUsage()) return 1;
+  if (resources_.node_count == 0) return engine::kMaxConsumerReserve;
+  return ComputeExtraEntryBudget(GetMemoryDemand(resources_, backlog).GetHeadroomBytes(),
+                                 state_.head.totals().user_count() + backlog.user_count);
 }
 
 bool Capacity::NeedsGrantedSpace(const Backlog& backlog) const {
@@ -496,9 +522,11 @@ double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Bac
       std::max<double>(backlog.byte_count, new_row_bytes) + rows.round_growth + compacted_growth;
   // A pending checkpoint either replaces segments or can be deleted, so it is part of the compaction's room.
   const SegmentSizes& sizes = GetSegmentSizes();
-  const double compaction_bytes =
-      GetCompactionStepFraction(resources.disk_count) * (sizes.compacted_bytes + growth_bytes) -
-      sizes.pending_checkpoint_bytes;
+  // A positive compacted_growth includes the longer lists.
+  const double extra_list_bytes = std::max(0.0, EstimateExtraListBytes() - compacted_growth);
+  const double compaction_bytes = GetCompactionStepFraction(resources.disk_count) *
+                                      (sizes.compacted_bytes + extra_list_bytes + growth_bytes) -
+                                  sizes.pending_checkpoint_bytes;
   const double scratch_growth =
       EstimatePeakScratchBytes(rows, resources.usable_memory_bytes) - resources.scratch_bytes;
   return growth_bytes * GetCopyCount() + std::max(min_compaction_bytes, compaction_bytes * GetCopyCount()) +
@@ -920,7 +948,7 @@ bool Capacity::IsDiskSpaceLow() const { return GetSpareDiskBytes() <= 0; }
 bool Capacity::IsCompactionDue() const { return IsDiskSpaceLow() && HasGarbage(); }
 
 bool Capacity::HasGarbage() const {
-  const double live_bytes = EstimateRowBytes(config_, state_.head).checkpoints;
+  const double live_bytes = EstimateRowBytes(config_, state_.head).checkpoints + EstimateExtraListBytes();
   const bool has_deltas = state_.GetShardSegmentBytes() > state_.checkpoints.segment_bytes ||
                           std::ranges::any_of(state_.checkpoints.rows, [](const auto& row) {
                             return !row.second.delta_rounds().empty();

@@ -74,6 +74,11 @@ class Capacity {
   // Returns the budgets of the round that starts now. Larger ones than the smallest take a part of the disk
   // headroom, which admission leaves to them until that round is committed.
   engine::ListBudgets GrantListBudgets(const Backlog& backlog);
+  // Returns how much of one copy of the segments looks obsolete, but may belong to the consumers' longer
+  // lists.
+  double EstimateExtraListBytes() const;
+  // Returns the ListPolicy::extra_entry_budget of the round that starts now.
+  uint32_t GetExtraEntryBudget(const Backlog& backlog) const;
 
   // Returns how far all rows, spillable ones included, are below half of the memory capacity. The planner may
   // spend this on ball copies. It may be negative, and is 0 if no node has reported a limit.

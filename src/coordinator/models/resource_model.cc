@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "engine/shard/neighbor_list.h"
 #include "partition/planner.h"
 
 namespace snapknn::coordinator {
@@ -18,7 +19,6 @@ RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head,
   // Two ID tables, and the bitmaps of 256 snapshots (journal/design/change-record-bitmaps.md).
   constexpr double kChangeRecordBytes = 96;
   constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
-  constexpr double kReverseEntryBytes = 6;
   const pb::SnapshotRecord& totals = head.totals();
   const double dimension = config.space.dimension;
   // A removed item keeps its rows for as long as the newest snapshot contains it.
@@ -35,7 +35,7 @@ RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head,
   return {
       .required_memory = item_count * kShardRowBytes +
                          (item_count + totals.ball_copy_count()) * partition::GetIndexRowBytes(config.space) +
-                         totals.user_count() * kUserBytes + entry_count * kReverseEntryBytes +
+                         totals.user_count() * kUserBytes + EstimateEntryMemoryBytes(entry_count) +
                          totals.label_memory_bytes() + pointer_count * sizeof(void*),
       .spillable_memory = 2 * (checkpoint_bytes - totals.label_bytes() - totals.filter_bytes()) +
                           totals.ball_copy_count() * sizeof(float) * dimension,
@@ -65,6 +65,18 @@ double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count) {
   constexpr double kMaxUsersPerShard = 63;
   const double users_per_shard = std::min(kMaxUsersPerShard, static_cast<double>(user_count) / shard_count);
   return shard_count * (kEmptyShardBytes + kBytesPerDoubling * std::log2(1 + users_per_shard));
+}
+
+double EstimateEntryMemoryBytes(double entry_count) {
+  constexpr double kReverseEntryBytes = 6;
+  return entry_count * kReverseEntryBytes;
+}
+
+uint32_t ComputeExtraEntryBudget(double headroom_bytes, uint64_t user_count) {
+  // A list returns its extra entries only with its next edit, so new rows must find some room meanwhile.
+  constexpr double kHeadroomFraction = 0.75;
+  return std::clamp<double>(kHeadroomFraction * headroom_bytes / EstimateEntryMemoryBytes(user_count + 1), 1,
+                            engine::kMaxConsumerReserve);
 }
 
 double ComputeRowMemoryLimit(double memory_limit_bytes) {

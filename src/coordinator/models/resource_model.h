@@ -45,6 +45,11 @@ RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count);
 // Returns the required memory of one copy of each of `shard_count` shards, apart from their rows.
 double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count);
 
+// Returns the required memory of `entry_count` list entries.
+double EstimateEntryMemoryBytes(double entry_count);
+// Returns the positive ListPolicy::extra_entry_budget for which `headroom_bytes` of required memory suffice.
+uint32_t ComputeExtraEntryBudget(double headroom_bytes, uint64_t user_count);
+
 // Returns how much of RowBytes::required_memory a node can hold.
 double ComputeRowMemoryLimit(double memory_limit_bytes);
 

@@ -32,6 +32,7 @@ double CountLostReserves(const pb::Counters& counters, const ClusterConfig& conf
 void SetListBudgets(pb::StepRequest& request, const engine::ListBudgets& budgets) {
   request.set_entry_budget(budgets.entry_budget);
   request.set_delta_quota_bytes(budgets.delta_quota_bytes);
+  request.set_extra_entry_budget(budgets.extra_entry_budget);
 }
 
 }  // namespace
@@ -58,6 +59,7 @@ Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase,
 Task<RoundRunner::Outcome> RoundRunner::RunRound(uint64_t max_search_count) {
   Round round{.max_search_count = max_search_count,
               .budgets = capacity_.GrantListBudgets(sequencer_.GetBacklog())};
+  round.budgets.extra_entry_budget = capacity_.GetExtraEntryBudget(sequencer_.GetBacklog());
   co_await ConsumeLog(round);
   co_await ApplyChanges(round);
   co_await PrepareRound(round);

@@ -54,6 +54,8 @@ using RemovedItems = BatchType<10, NoAttribute>;
 // A query has a user's ID, vector and bound. A row of QueryExclusions has that ID and one excluded item ID.
 using Queries = BatchType<11, Neighbor, DeliveryCounter::kSearches>;
 using QueryExclusions = BatchType<12, uint64_t>;
+// The query with this ID extends a list, so it asks only for the items beyond this key.
+using QueryStarts = BatchType<24, Neighbor>;
 
 // Group members send these rows to the primaries of the users. A limit says that the member has omitted the
 // user's hits beyond that key. A hit may be index::kBurstMarker.
@@ -84,7 +86,7 @@ using DistanceChanges = BatchType<21, double>;
 using ItemRelabels = BatchType<22, Position, DeliveryCounter::kItems>;
 using FilterWrites = BatchType<23, Position>;
 
-constexpr size_t kBatchKindCount = 24;
+constexpr size_t kBatchKindCount = 25;
 
 // The volume of these kinds follows a round's hits, which its input does not bound, or all nodes may send
 // them to the same few. Their messages are therefore spillable, and their receivers read them in pages. One

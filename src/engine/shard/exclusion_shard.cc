@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/bytes.h"
 
@@ -34,7 +35,10 @@ std::vector<uint64_t> ExclusionShard::ReadSortedIds(uint64_t user_id) const {
 }
 
 void ExclusionShard::SetVersion(uint64_t user_id, Version version) {
-  exclusion_count_ += uint64_t{version.id_count} - GetVersion(user_id).id_count;
+  const uint32_t old_count = GetVersion(user_id).id_count;
+  exclusion_count_ += uint64_t{version.id_count} - old_count;
+  if (old_count > 0) --user_counts_by_log2_[std::bit_width(old_count) - 1];
+  if (version.id_count > 0) ++user_counts_by_log2_[std::bit_width(version.id_count) - 1];
   if (version.id_count == 0) {
     versions_.erase(user_id);
   } else {

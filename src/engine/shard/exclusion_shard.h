@@ -4,6 +4,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -31,6 +33,8 @@ class ExclusionShard {
 
   bool HasLostRows() const { return has_lost_rows_; }
   uint64_t GetExclusionCount() const { return exclusion_count_; }
+  // Element i counts the users that have from 2^i to 2^(i + 1) - 1 exclusions.
+  std::span<const size_t> GetUserCountsByLog2() const { return user_counts_by_log2_; }
   Version GetVersion(uint64_t user_id) const {
     if (versions_.empty()) return {};
     const auto found = versions_.find(user_id);
@@ -65,6 +69,7 @@ class ExclusionShard {
 
   uint32_t limit_;
   uint64_t exclusion_count_ = 0;
+  std::array<size_t, 32> user_counts_by_log2_{};
   std::atomic<bool> has_lost_rows_ = false;
   SizeClassStore rows_;
   absl::flat_hash_map<uint64_t, Version> versions_;

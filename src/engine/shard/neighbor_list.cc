@@ -4,6 +4,21 @@
 
 namespace snapknn::engine {
 
+uint32_t ListPolicy::GetMeanExtraLength() const {
+  const uint32_t length = extra_entry_budget == 0 ? kMaxConsumerReserve : extra_entry_budget;
+  return entry_budget == 0 ? length : std::min(length, entry_budget - std::min(entry_budget, target_length));
+}
+
+uint32_t ListPolicy::FindLargestReserve(absl::FunctionRef<bool(uint32_t reserve)> fits) const {
+  // A group member searches the queries of each length apart, so there are few different reserves.
+  constexpr uint32_t kReserveStep = 32;
+  for (uint32_t reserve = kMaxConsumerReserve; reserve > GetReserve();
+       reserve -= std::min(kReserveStep, (reserve + 1) / 2)) {
+    if (fits(reserve)) return reserve;
+  }
+  return GetReserve();
+}
+
 void ListPolicy::TrimList(NeighborList& list, HotPredicate is_hot) const {
   size_t kept_count = 0;
   uint32_t hot_count = 0;
@@ -13,7 +28,7 @@ void ListPolicy::TrimList(NeighborList& list, HotPredicate is_hot) const {
   for (const Neighbor entry : list.entries) {
     if (entry > list.ball) break;
     if (!is_hot(entry.item_id)) {
-      if (++ordinary_count == target_length) target_entry = entry;
+      if (++ordinary_count == GetSearchLength()) target_entry = entry;
     } else if (entry > list.hot_bound) {
       continue;
     } else if (++hot_count > GetMaxHotLength()) {

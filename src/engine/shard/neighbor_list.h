@@ -34,15 +34,26 @@ constexpr uint32_t kMaxUnmeteredEditBytes = 49;
 // A group member sends this limit in place of the hits that exceed its quota. It admits no entry.
 constexpr Neighbor kResetMarker{-std::numeric_limits<double>::infinity(), 0};
 
+// The largest reserve that a user's exclusions can earn (engine/steps/consumer_reserves.h).
+constexpr uint32_t kMaxConsumerReserve = 512;
+constexpr uint32_t kMaxReservePerExclusion = 4;
+
+// Returns how many items the extension of a consumer's list with `reserve` fetches.
+constexpr uint32_t GetExtensionLength(uint32_t reserve) { return reserve - reserve / 4; }
+
 struct ListPolicy {
   uint32_t k;
   uint32_t target_length;  // The ordinary entries that a search fetches: k plus the reserve.
-  // Both budgets are means over the users of a shard, and 0 means no limit (journal/design/list-budgets.md).
-  uint32_t entry_budget = 0;       // Limits UserShard::CountStoredEntries after a round. It is at least 3k.
-  uint32_t delta_quota_bytes = 0;  // Limits the list edits of one round.
+  // The budgets are means over the users of a shard, and 0 means no limit (journal/design/list-budgets.md).
+  uint32_t entry_budget = 0;        // Limits UserShard::CountStoredEntries after a round. It is at least 3k.
+  uint32_t delta_quota_bytes = 0;   // Limits the list edits of one round.
+  uint32_t extra_entry_budget = 0;  // Limits extra_length.
+  uint32_t extra_length = 0;        // A consumer's policy adds this many entries to the reserve.
 
-  // Above this many ordinary entries, the ball shrinks to target_length.
-  uint32_t GetMaxLength() const { return target_length + (target_length - k); }
+  uint32_t GetSearchLength() const { return target_length + extra_length; }
+  uint32_t GetReserve() const { return GetSearchLength() - k; }
+  // Above this many ordinary entries, the ball shrinks to the search length.
+  uint32_t GetMaxLength() const { return GetSearchLength() + (target_length - k) + extra_length / 8; }
   uint32_t GetMaxHotLength() const { return k + (target_length - k) / 4; }
   // Returns the smallest entry_budget that steady lists do not reach, and that leaves each list a reserve.
   uint32_t GetMinEntryBudget() const {
@@ -53,6 +64,11 @@ struct ListPolicy {
     constexpr uint32_t kFixedBytes = 62;
     return kFixedBytes + (sizeof(Neighbor) + sizeof(uint16_t)) * (GetMaxLength() + GetMaxHotLength());
   }
+
+  // Returns the largest mean of extra_length over a shard's users that the budgets allow.
+  uint32_t GetMeanExtraLength() const;
+  // Returns the largest reserve of a consumer for which `fits` holds, or the ordinary reserve.
+  uint32_t FindLargestReserve(absl::FunctionRef<bool(uint32_t reserve)> fits) const;
 
   // Returns whether the first k entries, or all if there are fewer, are the user's true nearest items.
   // `List` is NeighborList or ListView.

@@ -51,6 +51,8 @@ struct Shard {
   // Only a primary keeps these hints. Their indices are item rows and user slots.
   RegionHints item_regions;
   RegionHints ball_regions;
+  // These users may need a longer list (steps/consumer_reserves.h). The slots are only a hint.
+  std::vector<Slot> postponed_extensions;
   PageCursor page_cursor;
   ChangeEncoder change_encoder;
   bool has_checkpoint_reader = false;

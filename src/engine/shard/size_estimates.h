@@ -18,6 +18,7 @@ constexpr uint32_t kMinDeltaQuotaBytes = 128;
 struct ListBudgets {
   uint32_t entry_budget;
   uint32_t delta_quota_bytes;
+  uint32_t extra_entry_budget = 0;  // It follows the memory, and the other two follow the disks.
 
   friend bool operator==(const ListBudgets&, const ListBudgets&) = default;
 };

@@ -310,13 +310,17 @@ void GroupMember::AnswerQueries(StepContext& context) const {
   const size_t page_bytes = context.buffers.GetPageBytes();
   const PagedExclusions exclusions(context.inbox.TakePages<QueryExclusions>(page_bytes),
                                    context.buffers.GetBudgetBytes());
+  absl::flat_hash_map<uint64_t, Neighbor> starts;
+  for (const RowBatch<Neighbor>& batch : context.inbox.TakeBatches<QueryStarts>()) {
+    for (size_t row = 0; row < batch.GetSize(); ++row) starts.emplace(batch.ids[row], batch.attributes[row]);
+  }
   std::vector<BatchPage<Queries>> pages = context.inbox.TakePages<Queries>(page_bytes);
   for (size_t pass = 0; pass < exclusions.GetPassCount(); ++pass) {
     const PagedExclusions::IdsByQuery excluded_ids = exclusions.ReadSortedIds(pass);
     const bool is_last_pass = pass + 1 == exclusions.GetPassCount();
     for (BatchPage<Queries>& page : pages) {
       if (context.stop.stop_requested()) return;
-      AnswerQueryPage(context, is_last_pass ? page.TakeBatches() : page.ReadBatches(), excluded_ids,
+      AnswerQueryPage(context, is_last_pass ? page.TakeBatches() : page.ReadBatches(), excluded_ids, starts,
                       [&](const QueryKey& key) { return exclusions.GetPass(key) == pass; });
     }
   }
@@ -325,6 +329,7 @@ void GroupMember::AnswerQueries(StepContext& context) const {
 // The queries point into the messages.
 void GroupMember::AnswerQueryPage(StepContext& context, std::span<const RowBatch<Neighbor>> batches,
                                   const PagedExclusions::IdsByQuery& excluded_ids,
+                                  const absl::flat_hash_map<uint64_t, Neighbor>& starts,
                                   absl::FunctionRef<bool(const QueryKey&)> is_selected) const {
   struct Search {
     std::vector<uint64_t> user_ids;
@@ -341,6 +346,8 @@ void GroupMember::AnswerQueryPage(StepContext& context, std::span<const RowBatch
       queries.back().filter = batch.GetTag(row);
       if (const auto found = excluded_ids.find(key); found != excluded_ids.end())
         queries.back().excluded_ids = found->second;
+      if (const auto found = starts.find(batch.ids[row]); found != starts.end())
+        queries.back().after = found->second;
     }
   }
   for (const auto& [target, search] : searches) {

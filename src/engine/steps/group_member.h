@@ -70,6 +70,7 @@ class GroupMember {
 
   void AnswerQueryPage(StepContext& context, std::span<const RowBatch<Neighbor>> batches,
                        const PagedExclusions::IdsByQuery& excluded_ids,
+                       const absl::flat_hash_map<uint64_t, Neighbor>& starts,
                        absl::FunctionRef<bool(const QueryKey&)> is_selected) const;
   void CompletePartitions(const pb::StepRequest::TransferPartitions::Install& request,
                           ParallelRunner& runner);

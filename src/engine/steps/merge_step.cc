@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "base/probe.h"
+#include "engine/steps/consumer_reserves.h"
 #include "engine/steps/shard_merger.h"
 #include "index/burst_index.h"
 
@@ -106,10 +107,12 @@ size_t ChooseUnverifiedUsers(StepContext& context, uint64_t first_id, size_t lim
   return count;
 }
 
-PrimarySlots ChooseSearches(StepContext& context, const pb::StepRequest::Merge& request) {
+PrimarySlots ChooseSearches(StepContext& context, const pb::StepRequest::Merge& request,
+                            const MergeInput& input) {
   const size_t limit = request.search_limit();
   size_t weight = 0;
   PrimarySlots slots;
+  std::vector<size_t> quota_bytes;
   size_t search_count = 0;
   size_t pending_count = 0;
   for (const Shard* shard : context.primaries) pending_count += shard->users->CountUsers(UserState::kPending);
@@ -121,13 +124,20 @@ PrimarySlots ChooseSearches(StepContext& context, const pb::StepRequest::Merge& 
     assigned_count = seen_count * limit / std::max<size_t>(pending_count, 1);
     const size_t share = assigned_count - std::min(assigned_count, used_count);
     std::vector<Slot>& shard_slots = slots.emplace_back(shard->users->FindPendingSlots(share));
-    shard_slots.resize(shard->CountSearchableSlots(shard_slots, share));
-    if (const size_t quota = GetSearchQuota(context, *shard); shard_slots.size() > quota) {
-      CountProbe("searches_limited_by_delta_quota");
-      shard_slots.resize(quota);
+    quota_bytes.push_back(shard->GetRemainingQuotaBytes(context.policy));
+    const ConsumerReserves reserves(context.policy, *shard);
+    size_t count = 0;
+    for (const size_t end_weight = weight + share; count < shard_slots.size() && weight < end_weight;
+         ++count) {
+      const Slot slot = shard_slots[count];
+      if (!reserves.TryChargeEdit(slot, quota_bytes.back())) {
+        CountProbe("searches_limited_by_delta_quota");
+        break;
+      }
+      weight += shard->GetSearchWeight(slot) + reserves.GetExtraSearchWeight(slot);
     }
-    search_count += shard_slots.size();
-    for (const Slot slot : shard_slots) weight += shard->GetSearchWeight(slot);
+    shard_slots.resize(count);
+    search_count += count;
   }
 
   pb::Counters counters;
@@ -135,6 +145,13 @@ PrimarySlots ChooseSearches(StepContext& context, const pb::StepRequest::Merge& 
   if (request.has_first_unverified_user_id()) {
     search_count += ChooseUnverifiedUsers(context, request.first_unverified_user_id(),
                                           limit - std::min(limit, weight), slots);
+  } else {
+    const size_t max_weight =
+        request.region_query_quota() == 0 ? limit : std::min<size_t>(limit, request.region_query_quota());
+    const size_t count =
+        ChooseListExtensions(context, input, max_weight - std::min(max_weight, weight), quota_bytes, slots);
+    counters.mutable_record()->set_refill_count(count);
+    search_count += count;
   }
   counters.set_started_search_count(search_count);
   counters.mutable_record()->set_search_count(search_count);
@@ -171,7 +188,7 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
     });
   }
   MatchBurst(context, input, mergers);
-  return ChooseSearches(context, request);
+  return ChooseSearches(context, request, input);
 }
 
 }  // namespace snapknn::engine

@@ -130,6 +130,7 @@ void NodeRound::ResolveChanges(StepContext& context, const pb::StepRequest::Reso
     shard.users->BeginRound(id_.number(), published_round_, delta_bytes, context.buffers);
     shard.users->SetEntryBudget(context.policy.entry_budget);
   }
+  ends_at_cutoff_ = request.has_cutoff_time_ms();
   std::optional<HotItemTest> hot_item_test;
   if (request.finds_hot_candidates())
     hot_item_test.emplace(context, member_.GetBallSample(), request.ordinary_item_count(),
@@ -142,14 +143,15 @@ void NodeRound::ResolveChanges(StepContext& context, const pb::StepRequest::Reso
 }
 
 void NodeRound::MergeAndStartSearches(StepContext& context, const pb::StepRequest::Merge& request) {
-  const PrimarySlots slots = MergeChanges(context, request,
-                                          {changes_, std::exchange(removed_item_ids_, {}),
-                                           std::exchange(new_hot_items_, {}), member_.GetHotItems()});
+  const PrimarySlots slots =
+      MergeChanges(context, request,
+                   {changes_, std::exchange(removed_item_ids_, {}), std::exchange(new_hot_items_, {}),
+                    member_.GetHotItems(), ends_at_cutoff_});
   std::vector<BallProfile> old_balls;
   for (const auto& [shard, changes] : changes_)
     std::ranges::copy(changes.old_balls, std::back_inserter(old_balls));
   searches_.SendHomeQueries(context, slots, ComputeBoundSeeds(context, old_balls),
-                            request.region_query_quota());
+                            request.region_query_quota(), request.has_first_unverified_user_id());
 }
 
 std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,

@@ -53,6 +53,7 @@ class NodeRound {
   SearchBatch searches_;
   PartitionChanges partition_changes_;
   std::map<uint32_t, ChangeEncoder> change_encoders_;  // By primary shard, if the round publishes.
+  bool ends_at_cutoff_ = false;
   bool publishes_ = false;
 };
 

@@ -62,9 +62,9 @@ void MergeRuns(std::span<const std::span<const Neighbor>> runs, size_t target_le
 // The users of a batch that have one vector and one filter.
 struct VectorGroup {
   // Returns whether one longer search costs less than a search for each user.
-  bool IsSharedBy(size_t exclusion_count, size_t target_length) const {
+  bool IsSharedBy(size_t extra_length, size_t target_length) const {
     constexpr size_t kMaxExtraLength = 16'384;  // The length of a query has 16 bits.
-    return exclusion_count <= std::min((user_count - 1) * target_length, kMaxExtraLength);
+    return extra_length <= std::min((user_count - 1) * target_length, kMaxExtraLength);
   }
 
   size_t user_count = 0;
@@ -81,15 +81,15 @@ class ListBuilder {
   // `hot_limit`. `excluded_ids` is ascending.
   NeighborList BuildList(std::span<const Neighbor> candidates, Neighbor bound,
                          std::span<const Neighbor> hot_hits, uint32_t hot_limit,
-                         std::span<const uint64_t> excluded_ids) const {
+                         std::span<const uint64_t> excluded_ids, const ListPolicy& policy) const {
     const auto is_excluded = [&](const Neighbor& entry) {
       return std::ranges::binary_search(excluded_ids, entry.item_id);
     };
     NeighborList list{.ball = bound};
-    list.entries.reserve(policy_.target_length);
+    list.entries.reserve(policy.GetSearchLength());
     for (const Neighbor& candidate : candidates) {
       if (!is_excluded(candidate)) list.entries.push_back(candidate);
-      if (list.entries.size() < policy_.target_length) continue;
+      if (list.entries.size() < policy.GetSearchLength()) continue;
       list.ball = candidate;
       break;
     }
@@ -98,8 +98,8 @@ class ListBuilder {
     std::erase_if(list.entries, is_excluded);
     // So many hot items that the search has cut them off are a burst, however much they differ.
     if (list.hot_bound == kUnbounded)
-      list.ball = std::min(list.ball, reserve_counter_.FindBound(list.entries, policy_.target_length));
-    policy_.TrimList(list, [&](uint64_t id) { return hot_items_.ContainsItem(id); });
+      list.ball = std::min(list.ball, reserve_counter_.FindBound(list.entries, policy.GetSearchLength()));
+    policy.TrimList(list, [&](uint64_t id) { return hot_items_.ContainsItem(id); });
     return list;
   }
 
@@ -133,7 +133,7 @@ uint16_t GetHomeLimit(uint32_t target_length, size_t member_count) {
   return std::min(target_length, static_cast<uint32_t>(share + 3 * std::sqrt(share) + 2));
 }
 
-void SearchBatch::CreateQueries(StepContext& context) {
+void SearchBatch::CreateQueries(StepContext& context, bool may_verify) {
   const size_t dimension = context.space.dimension;
   std::vector<std::vector<float>> vectors(slots_.size());
   context.runner.RunTasks(slots_.size(), [&](size_t index) {
@@ -160,12 +160,15 @@ void SearchBatch::CreateQueries(StepContext& context) {
   slot_rows_.resize(slots_.size());
   for (size_t index = 0, user = 0; index < slots_.size(); ++index) {
     const Shard& shard = *context.primaries[index];
+    if (!may_verify) reserves_.emplace_back(context.policy, shard);
     for (size_t rank = 0; rank < slots_[index].size(); ++rank) {
       const uint64_t id = shard.users->GetUsers()[slots_[index][rank]].id;
-      verifies_lists_ |= shard.users->GetUsers()[slots_[index][rank]].state == UserState::kReady;
-      const size_t exclusion_count = shard.exclusions->GetVersion(id).id_count;
+      const bool is_ready = shard.users->GetUsers()[slots_[index][rank]].state == UserState::kReady;
+      verifies_lists_ |= is_ready && may_verify;
+      const ListPolicy policy = GetPolicy(context, index, slots_[index][rank]);
+      const size_t extra_length = shard.exclusions->GetVersion(id).id_count + policy.extra_length;
       VectorGroup& group = *user_groups[user++];
-      const bool is_shared = group.IsSharedBy(exclusion_count, context.policy.target_length);
+      const bool is_shared = group.IsSharedBy(extra_length, context.policy.target_length);
       const uint32_t row = is_shared ? group.shared_row.value_or(queries_.GetSize()) : queries_.GetSize();
       slot_rows_[index].push_back(row);
       if (row == queries_.GetSize()) {
@@ -174,11 +177,18 @@ void SearchBatch::CreateQueries(StepContext& context) {
         rows_by_id_.emplace(id, row);
         excluded_ids_.push_back(is_shared ? std::vector<uint64_t>() : shard.exclusions->ReadSortedIds(id));
         extra_lengths_.push_back(0);
+        lengths_.push_back(is_shared ? policy.target_length : policy.GetSearchLength());
+        starts_.emplace_back();
+        if (is_ready && !may_verify && !is_shared) {
+          CountProbe("list_extended");
+          lengths_.back() = GetExtensionLength(policy.GetReserve());
+          starts_.back() = shard.users->ReadList(slots_[index][rank]).GetBall();
+        }
       }
       if (!is_shared) continue;
       group.shared_row = row;
       // A member searches the queries of each length apart, so there are few different lengths.
-      if (exclusion_count > extra_lengths_[row]) extra_lengths_[row] = std::bit_ceil(exclusion_count);
+      if (extra_length > extra_lengths_[row]) extra_lengths_[row] = std::bit_ceil(extra_length);
     }
   }
   candidates_.resize(queries_.GetSize());
@@ -196,7 +206,12 @@ void SearchBatch::SendQueries(StepContext& context, const RowsByRegion& rows_by_
       context.outbox.SendRows<Queries>(SelectRows(queries_.GetSpan(), chunk).GetSpan(), group, target);
     });
     Rows<uint64_t> exclusions;
+    Rows<Neighbor> starts;
     for (const uint32_t row : rows) {
+      if (starts_[row]) {
+        starts.AddRow(queries_.ids[row], {}, *starts_[row]);
+        continue;
+      }
       for (const uint64_t item_id : excluded_ids_[row]) {
         if (exclusions.GetSize() == kMaxBatchExclusionCount)
           context.outbox.SendRows<QueryExclusions>(std::exchange(exclusions, {}).GetSpan(), group, target);
@@ -204,6 +219,7 @@ void SearchBatch::SendQueries(StepContext& context, const RowsByRegion& rows_by_
       }
     }
     context.outbox.SendRows<QueryExclusions>(exclusions.GetSpan(), group, target);
+    context.outbox.SendRows<QueryStarts>(starts.GetSpan(), group, target);
   });
 }
 
@@ -227,13 +243,20 @@ SearchBatch::RowsByRegion SearchBatch::FindUnsearchedRegions(StepContext& contex
   return rows_by_region;
 }
 
+size_t SearchBatch::GetSearchWeight(const StepContext& context, size_t index, size_t rank) const {
+  const Shard& shard = *context.primaries[index];
+  const Slot slot = slots_[index][rank];
+  const bool is_extension = !verifies_lists_ && shard.users->GetUsers()[slot].state == UserState::kReady;
+  return is_extension ? 1 : shard.GetSearchWeight(slot);
+}
+
 // Each user of a shared query counts, because its ball goes to the same regions.
 void SearchBatch::EnforceRegionQuota(StepContext& context, std::span<RowsByRegion> parts) {
   if (region_quota_ == 0) return;
   std::vector<uint32_t> weights(queries_.GetSize());
   for (size_t index = 0; index < slots_.size(); ++index) {
     for (size_t rank = 0; rank < slots_[index].size(); ++rank)
-      weights[slot_rows_[index][rank]] += context.primaries[index]->GetSearchWeight(slots_[index][rank]);
+      weights[slot_rows_[index][rank]] += GetSearchWeight(context, index, rank);
   }
   for (const RowsByRegion& part : parts) {
     for (const auto& [region, rows] : part) {
@@ -258,7 +281,7 @@ void SearchBatch::DeferUsers(StepContext& context) {
   for (size_t index = 0; index < slots_.size(); ++index) {
     size_t count = 0;
     for (; count < slots_[index].size() && weight < region_quota_; ++count) {
-      weight += context.primaries[index]->GetSearchWeight(slots_[index][count]);
+      weight += GetSearchWeight(context, index, count);
       row_count = std::max<size_t>(row_count, slot_rows_[index][count] + 1);
     }
     deferred_count += slots_[index].size() - count;
@@ -279,10 +302,10 @@ void SearchBatch::DeferUsers(StepContext& context) {
 }
 
 void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slots, const BoundSeeds& seeds,
-                                  size_t region_quota) {
+                                  size_t region_quota, bool may_verify) {
   slots_ = slots;
   region_quota_ = region_quota;
-  CreateQueries(context);
+  CreateQueries(context, may_verify);
   pb::Counters counters;
   counters.set_distinct_search_count(queries_.GetSize());
   context.AddCounters(counters);
@@ -292,7 +315,8 @@ void SearchBatch::SendHomeQueries(StepContext& context, const PrimarySlots& slot
   std::vector<uint32_t> seeded_rows;
   for (uint32_t row = 0; row < queries_.GetSize(); ++row) {
     const auto seed = seeds.find(queries_.ids[row]);
-    if (seed == seeds.end() || extra_lengths_[row] > 0) continue;
+    if (seed == seeds.end() || extra_lengths_[row] > 0 || lengths_[row] != context.policy.target_length)
+      continue;
     seeded_rows.push_back(row);
     queries_.attributes[row] = seed->second;
     searched_regions_[row] = kAllRegions;
@@ -347,7 +371,7 @@ void SearchBatch::SendRemoteQueries(StepContext& context) {
     const bool is_seeded = searched_regions_[row] == kAllRegions;
     const size_t min_length =
         is_seeded ? (policy.k + policy.target_length) / 2 : policy.k + extra_lengths_[row];
-    if (candidates_[row].size() < min_length && queries_.attributes[row] != kUnbounded) {
+    if (!starts_[row] && candidates_[row].size() < min_length && queries_.attributes[row] != kUnbounded) {
       CountProbe(is_seeded ? "seeded_search_repeated" : "home_search_repeated");
       candidates_[row].clear();
       queries_.attributes[row] = kUnbounded;
@@ -390,9 +414,14 @@ void SearchBatch::StoreLists(StepContext& context, const index::VersionedItemInd
   if (context.stop.stop_requested()) return;
 
   const ListBuilder builder(context, hot_items);
-  const auto build_list = [&](size_t row, std::span<const uint64_t> excluded_ids) {
+  const auto build_list = [&](size_t row, std::span<const uint64_t> excluded_ids, const ListPolicy& policy) {
     return builder.BuildList(candidates_[row], queries_.attributes[row], hot_hits[row],
-                             hot_queries[row].limit, excluded_ids);
+                             hot_queries[row].limit, excluded_ids, policy);
+  };
+  const auto prepend_ordinary_entries = [&](const ListView& list, std::vector<Neighbor>& candidates) {
+    std::vector<Neighbor> entries = list.CopyList().entries;
+    std::erase_if(entries, [&](const Neighbor& entry) { return hot_items.ContainsItem(entry.item_id); });
+    candidates.insert(candidates.begin(), entries.begin(), entries.end());
   };
   // Returns false if the user needs a new list.
   const auto try_verify_list = [&](UserShard& users, Slot slot, size_t row,
@@ -409,8 +438,8 @@ void SearchBatch::StoreLists(StepContext& context, const index::VersionedItemInd
   context.runner.VisitRanges(lists.size(), kTaskQueryCount, [&](size_t first, size_t end) {
     for (size_t row = first; row < end; ++row) {
       CountIterationAndYield();
-      if (extra_lengths_[row] > 0) continue;
-      lists[row] = build_list(row, {});
+      if (HasExclusions(row)) continue;
+      lists[row] = build_list(row, {}, context.policy);
       if (!verifies_lists_) candidates_[row] = std::vector<Neighbor>();
     }
   });
@@ -422,11 +451,14 @@ void SearchBatch::StoreLists(StepContext& context, const index::VersionedItemInd
       const Slot slot = slots_[index][rank];
       const User& user = shard.users->GetUsers()[slot];
       const uint32_t row = slot_rows_[index][rank];
-      std::vector<uint64_t> excluded_ids;
+      std::vector<uint64_t> excluded_ids = excluded_ids_[row];
       if (extra_lengths_[row] > 0) excluded_ids = shard.exclusions->ReadSortedIds(user.id);
-      if (user.state == UserState::kReady && try_verify_list(*shard.users, slot, row, excluded_ids)) continue;
-      if (extra_lengths_[row] > 0) own_list = build_list(row, excluded_ids);
-      const NeighborList& list = extra_lengths_[row] > 0 ? own_list : lists[row];
+      if (verifies_lists_ && user.state == UserState::kReady &&
+          try_verify_list(*shard.users, slot, row, excluded_ids))
+        continue;
+      if (starts_[row]) prepend_ordinary_entries(shard.users->ReadList(slot), candidates_[row]);
+      if (HasExclusions(row)) own_list = build_list(row, excluded_ids, GetPolicy(context, index, slot));
+      const NeighborList& list = HasExclusions(row) ? own_list : lists[row];
       SNAPKNN_CHECK(context.policy.IsProven(list));
       shard.users->SetList(slot, list);
     }

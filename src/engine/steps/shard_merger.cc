@@ -116,7 +116,7 @@ void ShardMerger::ResetUser(Slot slot) {
 }
 
 bool ShardMerger::ResetIfBeyondQuota(Slot slot) {
-  if (shard_.GetRemainingQuotaBytes(context_.policy) > 0) return false;
+  if (reserves_.CanStartEdit(slot, shard_.GetRemainingQuotaBytes(context_.policy))) return false;
   ResetUser(slot);
   return true;
 }
@@ -137,7 +137,8 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
   // The hits of a later pass would repeat the entries of a repair.
   const bool may_repair = is_last_pass && list.GetHotBound() != kUnbounded &&
                           removed_indices_.size() > context_.policy.GetMaxHotLength() - context_.policy.k;
-  if (!may_repair && (size <= context_.policy.GetMaxLength() || added_entries_.empty())) {
+  if (!may_repair && (size <= context_.policy.GetMaxLength() || added_entries_.empty() ||
+                      size <= reserves_.GetPolicy(slot).GetMaxLength())) {
     if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
     return users_.EditUser(slot,
                            {.user_id = user.id,
@@ -285,7 +286,7 @@ bool ShardMerger::StoreList(Slot slot, const ListView& old_list, NeighborList li
     for (const uint64_t id : old_list.GetIds()) hot_items_.PrefetchItem(id);
   }
   // TrimList tests the entries in ascending order.
-  context_.policy.TrimList(list, [&](uint64_t id) {
+  reserves_.GetPolicy(slot).TrimList(list, [&](uint64_t id) {
     if (hot_entries.empty() || hot_entries.front().item_id != id)
       return has_hot_items && hot_items_.ContainsItem(id);
     hot_entries = hot_entries.subspan(1);

@@ -1,7 +1,7 @@
 // The part of the merge step that edits the lists of one primary shard.
 #pragma once
 
-#include "engine/steps/step_context.h"
+#include "engine/steps/consumer_reserves.h"
 
 namespace snapknn::engine {
 
@@ -21,7 +21,8 @@ class ShardMerger {
         shard_(shard),
         users_(*shard.users),
         exclusions_(*shard.exclusions),
-        hot_items_(hot_items) {}
+        hot_items_(hot_items),
+        reserves_(context.policy, shard) {}
 
   // Makes one pass over the lists that have hits, or may hold a removed or newly excluded item. The last
   // pass also repairs the lists that lose a burst, so that a takedown edits each of them once.
@@ -64,6 +65,7 @@ class ShardMerger {
   UserShard& users_;
   const ExclusionShard& exclusions_;
   const index::VersionedItemIndex& hot_items_;
+  const ConsumerReserves reserves_;
 
   // This pointer is set during a pass that searches every list for the removed items.
   const IdFilter* scanned_removals_ = nullptr;

@@ -47,10 +47,12 @@ WorkloadSize ComputeWorkloadSize(const BenchOptions& options, std::chrono::milli
       std::min(ScaleCount(kFullSize.user_update_count, rate_scale), size.user_count));
   size.exclusion_count =
       options.exclusion_count.value_or(ScaleCount(kFullSize.exclusion_count, interval_scale * options.scale));
+  size.consumer_count = options.consumer_count.value_or(size.user_count);
   size.lookup_rate = options.lookup_rate.value_or(kFullSize.lookup_rate * options.scale);
   workload::CheckOptionRange("--inserts", size.insert_count, 0, 1e8);
   workload::CheckOptionRange("--expiries", size.expiry_count, 0, size.item_count);
   workload::CheckOptionRange("--user-updates", size.user_update_count, 0, size.user_count);
+  workload::CheckOptionRange("--consumers", size.consumer_count, 1, size.user_count);
   workload::CheckOptionRange("--exclusions", size.exclusion_count, 1, 1e8);
   workload::CheckOptionRange("--lookup-rate", size.lookup_rate, 0, 1e7);
   return size;

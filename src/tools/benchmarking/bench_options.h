@@ -33,7 +33,7 @@ struct BenchOptions {
   bool is_slice = false;
   // Each of these overrides one field of WorkloadSize.
   std::optional<uint64_t> user_count, item_count, insert_count, expiry_count, user_update_count,
-      exclusion_count;
+      exclusion_count, consumer_count;
   std::optional<double> lookup_rate;
 
   std::vector<std::string> scenarios{"steady"};
@@ -79,6 +79,7 @@ struct WorkloadSize {
   uint64_t expiry_count = 0;
   uint64_t user_update_count = 0;
   uint64_t exclusion_count = 0;  // Only the scenario in which users consume items has exclusions.
+  uint64_t consumer_count = 0;   // The users with the lowest IDs consume.
   double lookup_rate = 0;        // Per second.
 };
 

@@ -64,11 +64,11 @@ void StepWriter::WriteOnSchedule(std::span<const Step> steps, Clock::time_point 
 Change StepWriter::CompleteSpread(const Step& step) {
   absl::flat_hash_map<uint64_t, size_t> consumed_counts;
   std::vector<uint64_t> user_ids;
-  const uint64_t exclusion_count =
-      std::min(step.exclusion_count, context_.size.user_count * context_.config.k);
+  const uint64_t consumer_count = context_.size.consumer_count;
+  const uint64_t exclusion_count = std::min(step.exclusion_count, consumer_count * context_.config.k);
   for (uint64_t total_count = 0; total_count < exclusion_count;) {
-    uint64_t user_id = DrawZipfUser(random_, context_.size.user_count, context_.options.zipf_exponent);
-    if (consumed_counts[user_id] == context_.config.k) user_id = random_() % context_.size.user_count;
+    uint64_t user_id = DrawZipfUser(random_, consumer_count, context_.options.zipf_exponent);
+    if (consumed_counts[user_id] == context_.config.k) user_id = random_() % consumer_count;
     if (consumed_counts[user_id] == context_.config.k) continue;
     if (consumed_counts[user_id]++ == 0) user_ids.push_back(user_id);
     ++total_count;

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "coordinator/models/resource_model.h"
+#include "engine/shard/neighbor_list.h"
 
 namespace snapknn::sizing {
 namespace {
@@ -24,6 +25,39 @@ constexpr double kSecondsPerNodeRound = 0.03;
 constexpr double kBackgroundCoresPerNode =
     0.04;  // For heartbeats, and for etcd to log a steady stream of writes.
 constexpr double kSecondsPerLookup = 11e-6;
+constexpr double kSecondsPerExclusion = 3e-6;
+// A round rewrites the whole set of each user that it adds exclusions to.
+constexpr double kSecondsPerRewrittenExclusion = 8e-9;
+
+// Assumes the smallest entry budget, which needs no further disk space, and that no arrival refills a list.
+void AddConsumption(const ClusterConfig& config, const TargetLoad& target, double memory_headroom_bytes,
+                    ClusterSize& size) {
+  const engine::ListPolicy policy{
+      .k = config.k,
+      .target_length = GetListLength(config),
+      .entry_budget = engine::GetMinListBudgets(config).entry_budget,
+      .extra_entry_budget = coordinator::ComputeExtraEntryBudget(memory_headroom_bytes, target.user_count)};
+  const auto count_extra_entries = [&](uint32_t reserve) {
+    return target.consumer_count * (reserve - policy.GetReserve());
+  };
+  const uint32_t reserve = policy.FindLargestReserve([&](uint32_t candidate) {
+    return candidate <= uint64_t{engine::kMaxReservePerExclusion} * config.exclusion_limit &&
+           count_extra_entries(candidate) <= policy.GetMeanExtraLength() * target.user_count;
+  });
+  size.refill_count = static_cast<double>(target.exclusion_count) /
+                      (reserve > policy.GetReserve() ? engine::GetExtensionLength(reserve) : reserve + 1);
+  const double rewritten_set_count =
+      std::min(target.exclusion_count, kRoundsPerSnapshot * target.consumer_count);
+  size.exclusion_core_seconds = size.refill_count * size.initial_core_seconds / target.user_count +
+                                target.exclusion_count * kSecondsPerExclusion +
+                                rewritten_set_count * config.exclusion_limit * kSecondsPerRewrittenExclusion;
+  size.snapshot_core_seconds += size.exclusion_core_seconds;
+  size.exclusion_bytes =
+      static_cast<double>(target.consumer_count) * config.exclusion_limit * sizeof(uint64_t);
+  const double memory_bytes = coordinator::EstimateEntryMemoryBytes(count_extra_entries(reserve));
+  size.required_memory_bytes += memory_bytes;
+  size.resident_memory_bytes += memory_bytes + count_extra_entries(reserve) * 2.0 * sizeof(Neighbor);
+}
 
 ClusterSize ComputeResources(const ClusterConfig& config, const TargetLoad& target,
                              const JoinPrediction& join, const Machine& machine, uint32_t machine_count) {
@@ -47,12 +81,15 @@ ClusterSize ComputeResources(const ClusterConfig& config, const TargetLoad& targ
   pb::Head head;
   head.mutable_totals()->set_user_count(target.user_count);
   head.mutable_totals()->set_item_count(target.item_count);
+  head.mutable_totals()->set_exclusion_count(target.consumer_count * config.exclusion_limit);
   head.mutable_totals()->set_ball_copy_count(
       std::llround(target.user_count * std::max(1.0, join.ball_copy_share * std::sqrt(machine_count))));
   const coordinator::RowBytes rows = coordinator::EstimateRowBytes(config, head);
   size.required_memory_bytes = rows.required_memory + machine_count * coordinator::kProcessBytes;
   size.resident_memory_bytes = size.required_memory_bytes + rows.spillable_memory;
   size.usable_memory_bytes = (machine_count - 1) * coordinator::ComputeRowMemoryLimit(machine.memory_bytes);
+  if (target.exclusion_count > 0)
+    AddConsumption(config, target, size.usable_memory_bytes - rows.required_memory, size);
   // The disks of the survivors must hold everything.
   const double disk_share =
       coordinator::kUsableDiskFraction * std::max(machine_count - 1, kCopyCount) / machine_count;

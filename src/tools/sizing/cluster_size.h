@@ -26,7 +26,8 @@ struct JoinPrediction {
 struct ClusterSize {
   uint32_t machine_count = 0;
   std::string_view limiting_resource;  // "cpu", "memory" or "redundancy".
-  double snapshot_core_seconds = 0;    // It includes the join and the next two figures.
+  double snapshot_core_seconds = 0;    // It includes the join and the next three figures.
+  double exclusion_core_seconds = 0;   // It includes the searches that refill the lists.
   double other_core_seconds = 0;       // For the changed rows and the rounds.
   double lookup_core_seconds = 0;
   double initial_core_seconds = 0;
@@ -34,6 +35,8 @@ struct ClusterSize {
   double resident_memory_bytes = 0;  // With every row in memory.
   double usable_memory_bytes = 0;    // What the rows may require, after the loss of a machine.
   double disk_bytes = 0;
+  double refill_count = 0;     // Per snapshot.
+  double exclusion_bytes = 0;  // One copy, once every consumer has reached the exclusion limit.
 };
 
 // Returns the smallest cluster that carries `target` after the loss of a machine, or nothing if none can.

@@ -145,6 +145,11 @@ json::object ExtrapolateCosts(const EstimateOptions& options, const Measurements
                   {"machine_disk_bytes", size->disk_bytes / machine_count},
                   {"machine_count", size->machine_count},
                   {"limiting_resource", size->limiting_resource}});
+  if (options.target.exclusion_count > 0) {
+    figures.insert({{"refill_count", size->refill_count},
+                    {"exclusion_core_seconds", size->exclusion_core_seconds},
+                    {"exclusion_bytes", size->exclusion_bytes}});
+  }
   return figures;
 }
 
@@ -189,6 +194,8 @@ json::object CreateEstimateReport(const EstimateOptions& options, const Measurem
             {"item_count", target.item_count},
             {"insert_count", target.insert_count},
             {"user_update_count", target.user_update_count},
+            {"exclusion_count", target.exclusion_count},
+            {"consumer_count", target.consumer_count},
             {"lookup_rate", target.lookup_rate},
             {"snapshot_interval_ms", config.snapshot_interval.count()},
             {"dimension", config.space.dimension},

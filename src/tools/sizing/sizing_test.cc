@@ -54,6 +54,24 @@ TEST(ClusterSizeTest, TheScarcestResourceDecidesTheMachineCount) {
   EXPECT_FALSE(ComputeClusterSize({}, kFullLoad, {}, {.memory_bytes = 1'000'000}));
 }
 
+TEST(ClusterSizeTest, CountsTheRefillsAndTheStorageOfExclusions) {
+  const auto compute_size = [](uint64_t exclusion_count, uint64_t consumer_count) {
+    const TargetLoad target{.user_count = 1'000'000,
+                            .item_count = 1'000'000,
+                            .exclusion_count = exclusion_count,
+                            .consumer_count = consumer_count};
+    return ComputeClusterSize({}, target, {.initial_core_seconds = 1e5}, {}).value_or(ClusterSize{});
+  };
+  const ClusterSize plain = compute_size(0, 0);
+  const ClusterSize fifth = compute_size(33'600, 200'000);
+  EXPECT_EQ(plain.exclusion_core_seconds, 0);
+  EXPECT_EQ(fifth.refill_count, 100);
+  EXPECT_GT(fifth.snapshot_core_seconds, plain.snapshot_core_seconds + 100 * 0.1);
+  EXPECT_EQ(fifth.exclusion_bytes, 200'000.0 * 4096 * 8);
+  EXPECT_GT(fifth.disk_bytes, plain.disk_bytes + 3 * fifth.exclusion_bytes);
+  EXPECT_EQ(compute_size(7200, 1'000'000).refill_count, 100);
+}
+
 TEST(EstimateReportTest, ValidationDoesNotSeeTheLargestSlice) {
   const auto create_slice = [](double slice, double core_seconds) {
     return SliceMeasurement{.slice = slice, .match = {core_seconds}, .initial_search = {1e-6 * core_seconds}};

@@ -17,7 +17,9 @@ struct TargetLoad {
   // Per snapshot. As many items expire as are inserted.
   uint64_t insert_count = 0;
   uint64_t user_update_count = 0;
-  double lookup_rate = 0;  // Per second.
+  double lookup_rate = 0;        // Per second.
+  uint64_t exclusion_count = 0;  // Per snapshot.
+  uint64_t consumer_count = 0;   // The users that send them.
 };
 
 // The totals of all nodes.
