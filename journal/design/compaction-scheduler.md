@@ -20,6 +20,19 @@ A waiting round now starts as soon as it has room, also in the middle of a batch
 
 `tests/scenarios/early_compaction_test.cc` runs 3, 5 and 12 simulated nodes at 97% of their capacity. Each of 120 rounds, 5 s apart, replaces all lists, and none waits. Large shards were not measured.
 
-No design can rule out the wait: disks are finite, and nothing bounds the rate of rounds. A round also waits if an export pins an old snapshot, since only a round without room may end that pin.
+No design can rule out the wait: disks are finite, and nothing bounds the rate of rounds. With the [list budgets](list-budgets.md), admission leaves room for one round's quota, and a snapshot that searches all users takes many
+rounds at once. These are the waits, of about a second each, in 60 snapshots 5 s apart, on 3, 5 and 12 nodes:
+
+| Disk capacity used | Every fourth snapshot searches all users | Every snapshot does |
+|---|---|---|
+| 0.75 | 0, 0, 0 | 3, 0, 3 |
+| 0.9 | 0, 0, 2 | 15, 0, 44 |
+| 0.97 | 6, 0, 1 | 77, 1, 99 |
+
+| Later change | Result |
+|---|---|
+| No early batch while replaced segments await their deletion | Kept. Their space looked missing, so batches followed each other and took the rounds' room. At 0.97, the first column was 12, 0 and 6 |
+| No job while the pending searches would just fit without it | Dropped. At 0.9, the first column fell only from 4, 0 and 3 to 3, 0 and 1 |
+| An export's pin ends before a round waits | Kept. The pin ends once its obsolete bytes take two fifths to two thirds of the spare room, where it could take all before. Counting the pending checkpoints as obsolete ended exports after four small snapshots |
 
 One test filled a cluster by rounds without snapshots, and expected `BUSY`. Those writes now all succeed, and the test expects that.

@@ -45,6 +45,21 @@ class EarlyCompactionTest : public ClusterFixture {
     }
     AdvanceTime(4s);
   }
+
+  std::string PinFirstSnapshot() {
+    return DescribeResult(RunCall(cluster_->CallNode<bool>(0, [](Node& node) -> Task<bool> {
+      pb::PinRequest request;
+      request.set_snapshot(1);
+      co_await node.PinSnapshot(request);
+      co_return true;
+    })));
+  }
+
+  void ExpireItems(uint64_t count) {
+    pb::WriteRequest request;
+    while (count-- > 0) AppendValue(*request.mutable_expired_item_ids(), last_id_++);
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, request))), "OK");
+  }
 };
 
 // Checkpoints would free the space only two snapshots later.
@@ -52,14 +67,29 @@ TEST_P(EarlyCompactionTest, NoRoundWaitsAlthoughEachReplacesAllLists) {
   std::map probe_counts = GetProbeCounts();
   const uint64_t epoch = GetStatus(0).GetValue().epoch();
   for (uint64_t round = 1; round <= kRoundCount; ++round, AdvanceTime(5s)) {
-    pb::WriteRequest request;
-    while (last_id_ < round * kRemovalsPerRound) AppendValue(*request.mutable_expired_item_ids(), last_id_++);
-    ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, request))), "OK");
+    ExpireItems(kRemovalsPerRound);
     if (round % 12 == 0) ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
   }
   EXPECT_GT(GetProbeCounts()["early_compaction"], probe_counts["early_compaction"]);
   EXPECT_EQ(GetProbeCounts()["round_awaited_disk_space"] - probe_counts["round_awaited_disk_space"], 0);
   EXPECT_EQ(GetStatus(0).GetValue().epoch(), epoch);
+}
+
+TEST_P(EarlyCompactionTest, AnExportEndsBeforeARoundWaitsAndOnlyOnceItKeepsMuchObsoleteData) {
+  SetDiskLimits(cluster_->GetDisk(0).GetConditions().limit_bytes * 0.97 / 0.75);
+  std::map probe_counts = GetProbeCounts();
+  for (int count = 0; count < 12; ++count, AdvanceTime(5s)) {
+    ASSERT_EQ(PinFirstSnapshot(), "OK");
+    ExpireItems(1);
+    ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
+  }
+  for (int count = 0; count < 24; ++count, AdvanceTime(5s)) {
+    ExpireItems(5);
+    ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
+  }
+  EXPECT_THAT(PinFirstSnapshot(), testing::StartsWith("GONE"));
+  EXPECT_GT(GetProbeCounts()["export_pin_revoked"], probe_counts["export_pin_revoked"]);
+  EXPECT_EQ(GetProbeCounts()["round_awaited_disk_space"] - probe_counts["round_awaited_disk_space"], 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(NodeCounts, EarlyCompactionTest, testing::Values(3, 5, 12));

@@ -64,16 +64,25 @@ Task<> CompactionScheduler::RunPassForRound() {
   if (!stop.stop_requested() && !IsJobRunning()) gate_.EndPass(/*has_failed=*/error.has_value());
 }
 
+// This also holds from a publication until its trim, which RevokeOldPins then does.
+bool CompactionScheduler::HasOldPins() const {
+  return state_.head.retained_round() < state_.GetOldestReadableSnapshot().round().number();
+}
+
+Task<> CompactionScheduler::RevokeOldPins() {
+  co_await CommitDeletions([&](Transaction& transaction) {
+    retention_.RevokeOldPins();
+    return retention_.TrimDeltas(transaction);
+  });
+}
+
 // Ends the pins of old snapshots, and compacts shards until the round has room or nothing more can be freed.
 Task<> CompactionScheduler::ReclaimSpaceForRound() {
   const auto is_finished = [this, stop = work_.GetStopToken()] {
     return stop.stop_requested() || IsJobRunning() || !gate_.IsRoundWaiting() || gate_.HasRoom();
   };
   for (bool has_awaited_deletions = false; !is_finished();) {
-    co_await CommitDeletions([&](Transaction& transaction) {
-      retention_.RevokeOldPins();
-      return retention_.TrimDeltas(transaction);
-    });
+    co_await RevokeOldPins();
     if (is_finished()) co_return;
 
     const double free_bytes = capacity_.GetFreeSegmentBytes();
@@ -134,33 +143,52 @@ void CompactionScheduler::DescribeErasureDelay(pb::ClusterStatus& status) const 
     status.add_problems(last_erasure_error_.empty() ? problem : problem + ": " + last_erasure_error_);
 }
 
+double CompactionScheduler::EstimateLiveBytes() const {
+  return engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) + capacity_.EstimateExtraListBytes();
+}
+
 // Checkpoints are cheaper and start earlier, but they free nothing before two further snapshots.
 bool CompactionScheduler::IsEarlyCompactionDue() const {
   // The rounds can add this fraction of the stored deltas while a batch runs.
   constexpr double kDeltaGrowthFraction = 0.5;
-  // A compaction would have to keep every pinned snapshot, and cannot make room for rows that exceed the
-  // disks.
+  // A compaction cannot make room for rows that exceed the disks.
   if (term_.GetTime() < next_early_compaction_time_ || !capacity_.IsCompactionDue() ||
-      state_.head.retained_round() < state_.GetOldestReadableSnapshot().round().number() ||
       capacity_.DoRowsExceedDisks({})) {
     return false;
   }
-  const double batch_bytes = GetCompactionStepFraction(state_.topology->GetLiveNodes().size()) *
-                             engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head);
-  const double delta_bytes = state_.rounds.segment_bytes + state_.delta_runs.segment_bytes;
+  // The nodes have yet to delete what the last batch has replaced. That space would look missing, and each
+  // further batch would take more of the rounds' room.
+  if (capacity_.HasUndeletedSegments()) return false;
+  const double live_bytes = EstimateLiveBytes();
+  const double batch_bytes = GetCompactionStepFraction(state_.topology->GetLiveNodes().size()) * live_bytes;
   // The rounds of one snapshot follow each other at once, and can take the lists to their budget.
-  const double list_growth = capacity_.EstimateListGrowth(capacity_.EstimateFutureBytes({}));
+  const double list_growth = std::max(0.0, capacity_.EstimateListGrowth(capacity_.EstimateFutureBytes({})) -
+                                               capacity_.EstimateExtraListBytes());
+  // The compaction would end an export, so only the obsolete bytes that its pin keeps count against it.
+  if (HasOldPins()) {
+    const double garbage_bytes =
+        std::max(0.0, state_.GetShardSegmentBytes() -
+                          SumPendingCheckpointBytes(state_, state_.head.retained_round()) - live_bytes);
+    return !gate_.HasRoom(std::min(batch_bytes + list_growth, 2 * garbage_bytes) +
+                          kDeltaGrowthFraction * garbage_bytes);
+  }
+  const double delta_bytes = state_.rounds.segment_bytes + state_.delta_runs.segment_bytes;
   return !gate_.HasRoom(batch_bytes + kDeltaGrowthFraction * delta_bytes + list_growth);
 }
 
 Task<> CompactionScheduler::CompactEarly() {
-  if (std::vector<uint32_t> shards = PlanReclamation(capacity_.GetFreeSegmentBytes()); !shards.empty()) {
+  std::optional<Error> error;
+  if (HasOldPins()) {
+    // A compaction would have to keep every snapshot since the pinned one.
+    error = co_await CatchError(RevokeOldPins());
+    if (!error && !HasOldPins()) co_return;
+  } else if (std::vector<uint32_t> shards = PlanReclamation(capacity_.GetFreeSegmentBytes());
+             !shards.empty()) {
     CountProbe("early_compaction");
-    const std::optional<Error> error =
-        co_await CatchError(CompactShards(std::move(shards), state_.head.round().number()));
-    if (!error || term_.IsStopped()) co_return;
-    spdlog::warn("cannot reclaim disk space yet: {}", error->what());
+    error = co_await CatchError(CompactShards(std::move(shards), state_.head.round().number()));
+    if (!error) co_return;
   }
+  if (error && !term_.IsStopped()) spdlog::warn("cannot reclaim disk space yet: {}", error->what());
   next_early_compaction_time_ = term_.GetTime() + term_.GetConfig().failure_timeout;
 }
 
@@ -179,7 +207,7 @@ Task<> CompactionScheduler::PackDeltas() {
 void CompactionScheduler::RecordRound(double garbage_bytes) {
   may_have_due_runs_ = true;
   const double shard_count = state_.topology->GetShardCount();
-  const double shard_bytes = engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) / shard_count;
+  const double shard_bytes = EstimateLiveBytes() / shard_count;
   const double max_age =
       std::max<double>(term_.GetTuning().max_checkpoint_age, shard_bytes / kDeltaOverheadBytes);
   checkpoint_credit_ +=
@@ -238,12 +266,13 @@ std::vector<uint32_t> CompactionScheduler::PlanBatch(std::vector<uint32_t> candi
   const double shard_count = state_.topology->GetShardCount();
   const size_t step_count =
       std::ceil(GetCompactionStepFraction(state_.topology->GetLiveNodes().size()) * shard_count);
-  return PlanCompactions(
-      state_, std::move(candidates),
-      {.last_round = std::max(last_round, base_round),
-       .shard_bytes = EstimateCompactedBytes(term_.GetConfig(), state_, base_round) / shard_count,
-       .free_bytes = free_bytes,
-       .max_shard_count = std::min(max_count, step_count)});
+  return PlanCompactions(state_, std::move(candidates),
+                         {.last_round = std::max(last_round, base_round),
+                          .shard_bytes = (EstimateCompactedBytes(term_.GetConfig(), state_, base_round) +
+                                          capacity_.EstimateExtraListBytes()) /
+                                         shard_count,
+                          .free_bytes = free_bytes,
+                          .max_shard_count = std::min(max_count, step_count)});
 }
 
 std::vector<uint32_t> CompactionScheduler::PlanReclamation(double free_bytes) const {

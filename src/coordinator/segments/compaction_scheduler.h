@@ -56,9 +56,12 @@ class CompactionScheduler {
   // Returns false if no job can start.
   Task<bool> RunNextJob();
 
+  bool HasOldPins() const;
+  Task<> RevokeOldPins();
   Task<> RunPassForRound();
   Task<> ReclaimSpaceForRound();
   Task<> ContinueErasure();
+  double EstimateLiveBytes() const;
   bool IsEarlyCompactionDue() const;
   Task<> CompactEarly();
   Task<> PackDeltas();
