@@ -265,6 +265,28 @@ TEST(FilterCostTest, CountsOnlyTheBallsWhoseFiltersPass) {
             (std::vector<uint32_t>{1, 1, 3}));
 }
 
+TEST(FilterCostTest, CopiesNoLargeFilterForItsCategories) {
+  const Space space{1, Metric::kL2};
+  const IndexTuning tuning{.category_prefix = "lang:", .min_category_item_count = 1};
+  const std::vector<float> vectors{0, 1};
+  ParallelRunner runner;
+  CategorizedItemIndex items(space, row_store::GetUnlimitedRowCache(), tuning);
+  const std::vector labels{CreateTag({{"lang:a"}}), CreateTag({{"lang:b"}})};
+  items.AppendItems(std::vector{CreateItemEntry(0, vectors.data(), ItemVersion::kStaged, labels[0]),
+                                CreateItemEntry(1, &vectors[1], ItemVersion::kStaged, labels[1])},
+                    runner);
+  Labels blocked;
+  for (size_t index = 0; index < 100; ++index) blocked.insert(fmt::format("creator:{}", index));
+  const std::vector filters{CreateTag({{}, {"lang:a", "lang:b"}}),
+                            CreateTag({blocked, {"lang:a", "lang:b"}})};
+  const std::vector<uint64_t> ids = CreateIds(2);
+  const std::vector bounds(2, Neighbor{1, 0});
+  const BallSpan batch{ids, vectors, bounds, filters};
+  CategorizedBallIndex balls(space, row_store::GetUnlimitedRowCache(), tuning, items);
+  balls.AppendBalls({&batch, 1}, runner);
+  EXPECT_EQ(balls.GetExtraCopyCount(), 1);
+}
+
 TEST(TagTest, StoresEqualTagsOnceAndFreesThemWithTheirRows) {
   const uint64_t initial_bytes = Tag::GetTotalBytes();
   ParallelRunner runner;

@@ -95,6 +95,7 @@ void RowTable::SetRowTag(RowId row, TagView tag, bool is_indexed) {
   if (!has_bounds_ && tag != GetTag(row)) {
     label_postings_.RemoveRow(row, GetTag(row));
     label_postings_.AddRow(row, tag);
+    max_label_bytes_ += tag.GetMaxIndexedBytes() - GetTag(row).GetMaxIndexedBytes();
   }
   tags_.SetTag(row, tag);
   if (is_indexed != IsUnindexed(row)) return;

@@ -74,6 +74,8 @@ class RowTable {
   TagView GetTag(RowId row) const { return tags_.GetTag(row); }
   // Covers the live rows of all views, unless they are balls.
   const LabelPostings& GetLabelPostings() const { return label_postings_; }
+  // Returns the sum of TagView::GetMaxIndexedBytes over those rows.
+  uint64_t GetMaxLabelBytes() const { return max_label_bytes_; }
   // Returns the searchable views in which the row has an ID.
   ViewSet GetViews(RowId row) const;
   void PrefetchIds(RowId row) const { __builtin_prefetch(&row_entries_[row]); }
@@ -211,6 +213,7 @@ class RowTable {
   row_store::PagedVector<Entry> row_entries_;  // The index is the RowId.
   TagArray tags_;
   LabelPostings label_postings_{kMaxLabelListSize};
+  uint64_t max_label_bytes_ = 0;
   std::vector<uint64_t> unindexed_rows_;  // This is a bitmap.
   row_store::PagedVector<SharedEntry> shared_entries_;
   std::vector<EntryIndex> free_shared_entries_;

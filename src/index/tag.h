@@ -48,6 +48,12 @@ class TagView {
   std::span<const uint64_t> GetClauseSignatures() const {
     return IsEmpty() ? std::span<uint64_t>() : data_->GetSignatures().subspan(1);
   }
+  // Returns about the memory of an indexed item's labels and their postings, if no other item shares them.
+  size_t GetMaxIndexedBytes() const {
+    constexpr size_t kTagBytes = 56;
+    constexpr size_t kLabelBytes = 32;
+    return IsEmpty() ? 0 : kTagBytes + data_->byte_count + kLabelBytes * data_->label_count;
+  }
   void Prefetch() const { __builtin_prefetch(data_); }
 
   // Returns whether an item with `labels` passes this filter.

@@ -39,6 +39,7 @@ class VersionedItemIndex {
   // Starts to load what ContainsItem needs into the CPU's cache.
   void PrefetchItem(uint64_t id) const { table_.PrefetchId(id); }
   const LabelPostings& GetLabelPostings() const { return table_.GetLabelPostings(); }
+  uint64_t GetMaxLabelBytes() const { return table_.GetMaxLabelBytes(); }
   // See CodeIndex::SampleVectors.
   std::vector<float> SampleVectors() const { return codes_.SampleVectors(table_); }
   // SearchPublished is not recorded, so that clients' queries cannot make a fit that slows the rounds.

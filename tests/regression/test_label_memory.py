@@ -79,3 +79,19 @@ def test_equal_labels_are_stored_once_and_their_items_can_all_be_updated(start_l
     cluster.connect().send_write(Write(updated_item_ids=ids, updated_item_vectors=vectors))
     client.take_snapshot()
     assert_within_limit(cluster)
+
+
+def test_labels_of_hot_items_stay_within_their_budget(start_limited_cluster):
+    cluster, client = start_limited_cluster(SMALL_LIMIT_MB, node_count=3, dimension=DIMENSION)
+    generator = np.random.default_rng(0)
+    client.upsert_items(10**6 + np.arange(20_000), generator.standard_normal((20_000, DIMENSION)))
+    client.upsert_users(np.arange(2000), 0.01 * generator.standard_normal((2000, DIMENSION)))
+    client.take_snapshot()
+    # All of these items are inside every ball. A sixteenth of the limit holds the labels of about 1,170.
+    for first_id in range(0, 2000, BATCH_SIZE):
+        ids = first_id + np.arange(BATCH_SIZE)
+        vectors = 0.001 * generator.standard_normal((BATCH_SIZE, DIMENSION))
+        client.upsert_items(ids, vectors, labels=[create_labels(item_id) for item_id in ids])
+    # The others shrink the balls, so some of those are demoted again.
+    assert 0 < client.take_snapshot().statistics["hot_item_count"] < 1300
+    assert_within_limit(cluster)

@@ -68,7 +68,7 @@ Backlog CountAppliedRows(const ClusterState& state) {
 void AddFutureLabels(pb::SnapshotRecord& totals, uint64_t item_count, uint64_t user_count,
                      uint64_t written_bytes) {
   // Until a round has measured them, they count as distinct, with a few copies each.
-  constexpr double kMemoryPerWrittenByte = 6;
+  constexpr double kMemoryPerWrittenByte = 8;
   const double label_bytes =
       1.0 * totals.label_bytes() * item_count / std::max<uint64_t>(totals.item_count(), 1);
   const double filter_bytes =

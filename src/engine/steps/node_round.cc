@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "engine/steps/entry_budget.h"
 #include "engine/steps/hot_items.h"
+#include "engine/steps/hot_label_budget.h"
 #include "engine/steps/partition_steps.h"
 #include "engine/steps/route_step.h"
 
@@ -139,6 +140,7 @@ void NodeRound::ResolveChanges(StepContext& context, const pb::StepRequest::Reso
       ResolveWrites(context, request, [&](uint64_t id) { return member_.GetHotItems().ContainsItem(id); });
   if (!hot_item_test) return;
   hot_item_test->FindCandidates(changes_);
+  LimitHotLabels(context, changes_, member_.GetHotItems(), tuning_.max_hot_index_bytes / 2);
   if (request.has_cutoff_time_ms()) hot_item_test->DemoteItems(changes_, request.cutoff_time_ms());
 }
 

@@ -54,7 +54,7 @@ class RequestScatterer {
     std::vector<WriteBatchReader::RequestFields> requests = reader.ListRequests();
     const pb::LogEntry& entry = input.entry();
     SNAPKNN_CHECK(requests.size() == entry.request_count());
-    loads_ = EstimateRowLoads(context_.space, context_.topology, input.slice().mean_label_bytes());
+    update_load_ = EstimateRowLoads(context_.space, context_.topology, input.slice().mean_label_bytes()).item;
     slice_ = {input.slice().first_row(), input.has_slice() ? input.slice().max_bytes() : HUGE_VAL};
     for (uint32_t index = 0; index < requests.size(); ++index) {
       if (!std::ranges::binary_search(entry.skipped_indices(), index))
@@ -123,7 +123,7 @@ class RequestScatterer {
           return ItemInsert{position, has_window ? kWindowNotStarted : kNeverExpires};
         });
     const auto get_position = [&](size_t, std::string_view) { return Position{position}; };
-    slice_.item_count += AddRows(item_updates_, loads_.item, reader, updates, get_position);
+    slice_.item_count += AddRows(item_updates_, update_load_, reader, updates, get_position);
     slice_.item_count += AddRows(item_relabels_, loads_.item, reader, relabels, get_position);
     AddRows(item_expiries_, loads_.removal, reader, expiries, get_position);
     AddRows(user_writes_, loads_.user, reader, users, get_position);
@@ -172,7 +172,8 @@ class RequestScatterer {
   }
 
   StepContext& context_;
-  RowLoads loads_ = {};
+  const RowLoads loads_ = EstimateRowLoads(context_.space, context_.topology);
+  double update_load_ = 0;
   Slice slice_;
   PrimarySender<ItemInserts> item_inserts_{context_};
   PrimarySender<ItemUpdates> item_updates_{context_};
