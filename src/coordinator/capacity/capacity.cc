@@ -945,15 +945,18 @@ bool Capacity::HasRoomForAllShards() const {
 
 bool Capacity::IsDiskSpaceLow() const { return GetSpareDiskBytes() <= 0; }
 
-bool Capacity::IsCompactionDue() const { return IsDiskSpaceLow() && HasGarbage(); }
+// Checkpoints that replace nothing yet must not count, or each batch would make the next one due.
+bool Capacity::IsCompactionDue() const {
+  return IsDiskSpaceLow() && HasGarbage(GetSegmentSizes().pending_checkpoint_bytes);
+}
 
-bool Capacity::HasGarbage() const {
+bool Capacity::HasGarbage(double ignored_bytes) const {
   const double live_bytes = EstimateRowBytes(config_, state_.head).checkpoints + EstimateExtraListBytes();
   const bool has_deltas = state_.GetShardSegmentBytes() > state_.checkpoints.segment_bytes ||
                           std::ranges::any_of(state_.checkpoints.rows, [](const auto& row) {
                             return !row.second.delta_rounds().empty();
                           });
-  return has_deltas && state_.GetShardSegmentBytes() > (1 + kMinGarbageFraction) * live_bytes;
+  return has_deltas && state_.GetShardSegmentBytes() - ignored_bytes > (1 + kMinGarbageFraction) * live_bytes;
 }
 
 double Capacity::EstimateShardDiskBytes() const {

@@ -124,8 +124,8 @@ class Capacity {
   // Returns whether disk space is short, and obsolete rows take up a good part of it. Only checkpoints free
   // their space.
   bool IsCompactionDue() const;
-  // Returns whether the shards' segments are a good deal larger than their live rows.
-  bool HasGarbage() const;
+  // Returns whether the shards' segments, less `ignored_bytes`, are a good deal larger than their live rows.
+  bool HasGarbage(double ignored_bytes = 0) const;
   // Returns whether little more than the nodes' reserves is free.
   bool AreDisksFull() const { return 6 * resources_.free_disk_bytes < resources_.used_disk_bytes; }
   // Returns how many more shards have room for a checkpoint beside the segments that it will replace.

@@ -762,6 +762,12 @@ TEST_F(CapacityTest, CompactionNeedsBothGarbageAndShortSpace) {
   EXPECT_TRUE(capacity_.IsCompactionDue());
   state_.rounds.segment_bytes = 300'000;
   EXPECT_FALSE(capacity_.IsCompactionDue());
+  // This checkpoint replaces its segments two snapshots later.
+  pb::Checkpoint& checkpoint = state_.checkpoints.rows[GetShardKey(0, 1)];
+  checkpoint.set_round(1);
+  checkpoint.add_segments()->set_size(100'000);
+  state_.checkpoints.segment_bytes = 100'000;
+  EXPECT_FALSE(capacity_.IsCompactionDue());
 }
 
 TEST_F(CapacityTest, FullClusterIsAProblem) {
