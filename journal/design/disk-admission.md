@@ -54,6 +54,16 @@ Those compactions now start when the lists' whole growth lacks room, that of pen
 
 The delay for change records had a cap of 11 s, which relied on 2 KB per user. It is now at most the retention period.
 
+## Measured
+
+`snapknn bench --scaled 0.0002 --nodes 4 --scenario steady,viral,edge,sparse` ran with disks of 620 MB, at about 91% of the capacity before the burst, and of 20 GB, alternately and three times each. The machine was heavily loaded.
+No stage searched more users on the small disks. A steady snapshot took 0.095 to 0.116 core-seconds there, and 0.093 to 0.108 on the large ones. The burst took a second round, and 1.9 to 2.2 core-seconds instead of 1.7.
+
+Fuller disks showed two older faults:
+
+- After the burst, every snapshot on the small disks took 2 to 5 times the CPU time. Checkpoints that replace nothing yet counted as garbage, so each batch made the next one due. They no longer count.
+- Single disks now reach their limit in the seeded storms, and one then held 32 KB more. The likely cause is the extent blocks of its scratch file, which the quota cannot count. It now leaves a 256th of the limit to them.
+
 ## Tests
 
 `tests/scenarios/small_disks_test.cc` runs 3, 5 and 12 simulated nodes at 97% of the new capacity, and asserts that share. Its probes show that rounds get the smallest budgets and reach both.

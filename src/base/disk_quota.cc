@@ -14,6 +14,13 @@ namespace {
 
 constexpr uint64_t kReserveStepBytes = 1 << 20;
 
+// The file system also allocates blocks that list the extents of a file, up to a 340th of a fragmented
+// scratch file on ext4. They count toward the limit, but no caller can charge them.
+uint64_t GetChargeableBytes(uint64_t limit_bytes) {
+  constexpr uint64_t kStepBytes = 32 << 10;
+  return limit_bytes - limit_bytes / 256 / kStepBytes * kStepBytes;
+}
+
 }  // namespace
 
 DiskQuota::DiskQuota(std::filesystem::path directory, uint64_t limit_bytes)
@@ -30,12 +37,13 @@ DiskUsage DiskQuota::GetUsage() const {
 void DiskQuota::ChargeBytes(std::atomic<uint64_t>& total_bytes, uint64_t byte_count) {
   const MutexLock lock(mutex_);
   const uint64_t used_bytes = GetUsedBytes();
-  if (used_bytes + byte_count > limit_bytes_) {
+  if (used_bytes + byte_count > GetChargeableBytes(limit_bytes_)) {
     throw Error(ErrorCode::kStorage, "cannot write {} to {}: it holds {}, and its --disk-limit is {}",
                 FormatByteSize(byte_count), directory_.string(), FormatByteSize(used_bytes),
                 FormatByteSize(limit_bytes_));
   }
-  if (used_bytes + byte_count + reserve_bytes_ + spare_files_.GetTotalBytes() > limit_bytes_) {
+  if (used_bytes + byte_count + reserve_bytes_ + spare_files_.GetTotalBytes() >
+      GetChargeableBytes(limit_bytes_)) {
     ResizeReserve(0);
     spare_files_.RemoveFiles();
   }

@@ -34,6 +34,12 @@ TEST_F(DiskQuotaTest, FilesAndScratchBytesShareTheLimit) {
   EXPECT_THAT(file_system.ListFiles(), testing::ElementsAre("b"));
 }
 
+TEST_F(DiskQuotaTest, LimitLeavesRoomForTheExtentBlocksOfTheFileSystem) {
+  DiskQuota quota(directory_, 256 * kMebibyte);
+  quota.ChargeScratch(255 * kMebibyte);
+  EXPECT_THROW(quota.ChargeScratch(4096), Error);
+}
+
 TEST_F(DiskQuotaTest, ExistingFilesAreKeptAndCounted) {
   std::ofstream(directory_ + "/.temporary-notes") << contents_;
   EXPECT_EQ(PosixFileSystem(directory_).GetDiskUsage().used_bytes, kMebibyte);
