@@ -61,7 +61,7 @@ No stage searched more users on the small disks. A steady snapshot took 0.095 to
 
 Fuller disks showed two older faults:
 
-- After the burst, every snapshot on the small disks took 2 to 5 times the CPU time. Checkpoints that replace nothing yet counted as garbage, so each batch made the next one due. They no longer count.
+- After the burst, every snapshot on the small disks took 2 to 5 times the CPU time. Checkpoints that replace nothing yet counted as garbage, so each batch made the next one due. They no longer count, which lowered the last stage from 0.45 to 0.55 core-seconds to 0.15 to 0.33. The large disks take 0.07 to 0.10, because they defer those checkpoints.
 - Single disks now reach their limit in the seeded storms, and one then held 32 KB more. The likely cause is the extent blocks of its scratch file, which the quota cannot count. It now leaves a 256th of the limit to them.
 
 ## Tests
