@@ -11,6 +11,8 @@ struct NewRowCounts {
   uint64_t user_count = 0;
   uint64_t item_count = 0;
   uint64_t exclusion_count = 0;
+  // The encoded labels and filters beyond the mean of the stored rows, which the costs of a row include.
+  double extra_label_bytes = 0;
 };
 
 // Names the resource that has no headroom for `rows`, the sizes and the remedy. The result is empty if the

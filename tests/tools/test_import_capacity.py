@@ -1,5 +1,7 @@
 """`import` and `restore` say before the first row whether the data fits."""
 
+import json
+
 import pytest
 
 import snapknn
@@ -38,3 +40,13 @@ def test_rows_beyond_the_capacity_are_refused_before_the_first_is_sent(start_clu
         start_small_disk(start_cluster, 30), "restore", "--directory", tmp_path / "backup", "--dry-run"
     )
     assert "5100 new users do not fit: not enough disk space" in error
+
+
+def test_labels_count_toward_the_size_of_an_import(start_cluster, tmp_path):
+    cluster = start_small_disk(start_cluster, 10)
+    labels = [f"{index:060}" for index in range(16)]
+    rows = ({"id": item_id, "vector": [1] * DIMENSION, "tags": labels} for item_id in range(5000))
+    (path := tmp_path / "items.jsonl").write_text("\n".join(map(json.dumps, rows)))
+    run_command(cluster, "import", "--items", path, "--dry-run")
+    error = get_error_output(cluster, "import", "--items", path, "--labels-column", "tags", "--dry-run")
+    assert "5000 new items and 0 new users do not fit: not enough disk space" in error

@@ -127,6 +127,7 @@ class SourceValidator {
     if (rows.ids.empty()) return;
     progress_bar_.AddProgress(rows.ids.size());
     batch.content_hash = HashRows(source, rows);
+    batch.mean_label_bytes = static_cast<double>(rows.labels.size()) / rows.ids.size();
     ChunkDigest digest = ComputeChunkDigest(rows, compares_files_);
     const auto expired_row_count =
         std::ranges::count_if(rows.expire_times, [&](int64_t time) { return plan_.IsExpired(time); });

@@ -36,6 +36,7 @@ struct PlannedBatch {
   uint64_t content_hash = 0;
   std::vector<bool> is_superseded;  // Each entry says whether a later row has that row's ID.
   uint64_t row_count = 0;           // It counts the rows that are not superseded, and may be 0.
+  double mean_label_bytes = 0;      // Of the encoded labels or filter of one row.
   uint64_t key = 0;                 // It identifies the contents of those rows.
 };
 
