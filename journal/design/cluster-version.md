@@ -47,6 +47,11 @@ The gates are tables in `Release`, not constants beside each method, so that a t
 A development build had written format 6 and spoken peer protocol 7 before list edits, packed bursts and labels changed both. It would have misread that data instead of refusing it, so 0.6.0 has cluster version 7 and peer
 protocol 8.
 
+## Runs
+
+Under the load of the fault tests, 66 nodes on three busy cores went forward, back and forward in batches of 11, and were finalized. All 19 checks passed, on 169,000 calls and 352 snapshots, in 400 s.
+That run had only 300 users, and therefore no hot items, so the test now uses the usual 1,400.
+
 ## Not covered
 
 `snapknn_next` differs from this build only in its version ranges. It tests the mechanism, but no real difference between two releases. Until there is one, only the scenario tests use the gates, on existing fields and kinds.

@@ -40,12 +40,14 @@ A could record the commit with the witnesses itself. But its record could overri
 
 ## Measurements
 
-Five nodes of one thread and three metadata members shared three cores of a busy machine, with 60,000 users, 400,000 items, a snapshot per second and 500 lookups/s. The builds ran alternately.
+Five nodes of one thread and three metadata members shared three cores of a busy machine, with 60,000 users, 400,000 items, a snapshot per second and 500 lookups/s. The builds ran alternately, three times each.
+A lag counts from the next due cutoff, so it varies by up to a second with the moment of the fault. The builds also differ in other changes.
 
 | The coordinator is | Before: errors; longest time without an answer | After | Largest lag before; after |
 |---|---|---|---|
-| Killed | 53 and 53; 0.40 s | 0; 0.04 s | 2.5 and 2.7 s; 2.4 and 2.7 s |
-| Paused | 107 and 96; 0.62 and 0.56 s | 0; 0.05 s | 3.1 and 3.0 s; 3.3 and 2.5 s |
+| Killed | 53 to 62; 0.40 to 0.44 s | 0; 0.04 to 0.05 s | 2.5 to 2.7 s; 2.4 to 2.7 s |
+| Paused | 91 to 107; 0.56 to 0.62 s | 0; 0.05 to 0.07 s | 3.0 to 3.1 s; 2.5 to 3.7 s |
 
 tests/scenarios/lookup_failover_test.cc kills or pauses the coordinator between snapshots, after the prepare step, at the commit, and after only some nodes have reported it. The clocks differ in rate by 9%.
+With an ordinary read in place of the transaction, the last case fails for 4 of 8 seeds.
 A first version injected stale reads throughout, and one seed took 3.6 s: each stale head restarts a candidate's wait. That test now has them only in the half second in which they could mislead a lookup.
