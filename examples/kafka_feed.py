@@ -598,8 +598,10 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
                 writer = writers[position.partition]
                 if messages := batches.pop(position.partition, []):
                     writer.ingest_messages(messages, max(position.offset, messages[-1].offset() + 1))
-                # Until a message follows the seek, the position is still that of the verification.
-                elif writer.next_offset is not None and position.offset > writer.next_offset:
+                # Until a message or the end follows the seek, the position is still that of the verification.
+                elif position.offset > (writer.next_offset or 0) and (
+                    writer.next_offset is not None or position.partition in ended_partitions
+                ):
                     writer.ingest_messages([], position.offset)
                 if writer.has_advanced():
                     pending_partitions.discard(position.partition)

@@ -452,6 +452,15 @@ def test_stored_offset_passes_a_transaction_marker(feed):
     feed.consume_until(topic, 2)
 
 
+def test_stored_offset_passes_a_transaction_marker_without_a_checkpoint(feed):
+    """A consumer that is killed between its first write and its first checkpoint leaves this state."""
+    topic = Topic()
+    topic.produce_items([1])
+    feed.client.write_atomically(source=("events/0", 0, 1))
+    append_commit_marker(topic)
+    feed.consume_until(topic, 2)
+
+
 def test_retention_of_applied_messages_during_a_refresh_is_no_error(feed, monkeypatch):
     """The proxy lets the first read start at an offset that retention has deleted, as in that race."""
     topic = Topic()
