@@ -15,7 +15,7 @@ All data here is `separated`, with a fifteenth of the users near one point (the 
 |---|---|---|
 | Since [the fix for restores](../fixes/backup/restore-into-few-shards.md), a round took a 32nd of one node's memory in items, whatever the cluster's size: 5,200 rounds for 2B items. The rehearsal's load crawled, which gave it away | The writer records the most items of one shard in the log entry. Without users, a round counts what one node can receive, and what one holder must scatter | 42 rounds for 200M items on 43 machines, where the old rule gives 530 (arithmetic). About 200 at full size |
 | A round searched 655,000 users on any cluster above 40 nodes, in case all queries reached one group: 458 rounds of small batches | A node enforces that quota per region, and defers users beyond it. A round is sized by how the previous one spread | About 45 rounds (arithmetic). On one member's index of 4 to 5M items, a home query took 92 and 74 microseconds in batches of about 30,000, against 116 and 98 in batches of 3,000 |
-| The fans' cell got 3 to 8 of 420 nodes. Each of them answers 20M queries, 14 times the median, and holds up to 6.7M balls that a burst enters | A region's share of the users counts in its group's size, and those nodes are set aside before the cells are packed | 14 to 18 members. A fan's query costs a member 41 to 56 microseconds in a group of 3, 23 with 8, and 17 to 19 with 16 or 25. Those nodes index almost no items, so the others index 3% more |
+| The fans' cell got 3 to 8 of 420 nodes. Each of them answers 20M queries, 14 times the median, and holds up to 6.7M balls that a burst enters | A region's share of the users counts in its group's size, and those nodes are set aside before the cells are packed | 14 to 18 members. A fan's query costs a member 41 to 56 microseconds in a group of 3, 23 with 8, and 17 to 19 with 16 or 25. Those nodes index almost no items, so the others index about 3% more |
 | One client cannot send the lookups: 20,000 per second take 1.2 cores through a tunnel | `bench --lookups-only` | |
 
 The timings are single runs on a busy virtual machine with VNNI. The balls of the planner's experiments were scaled from a sample of 2M items. After these changes, 400 nodes of 100 MB on 6 cores ran the load, the join, the storms and a killed node
@@ -41,15 +41,17 @@ at scaled 0.0003, with a failure timeout of 20 s and a burst of 5,000 items. All
   A first version changed nothing, because a region prefers cells without sampled balls and so underestimated its users. A limit of 1.6, and a higher weight of the users in the group sizes, each unbalanced the scans of another data set.
 - A search spends 11 to 16% of its time waiting for prefetches of vectors. Misses of the TLB are the likely cause, since a full node uses small pages.
 
-**The steady lag** was 1.3 to 1.9 s, against the aim of 1 s. The cutoff's round has about 6 s of writes. In a typical one, match took 0.44 s, search 0.33 s, and the seven other steps 0.04 to 0.12 s each, on a round trip of 3 ms. An empty round took 0.1 to 0.2 s.
-The pacer allows that round 0.3 s of predicted work, so a lower allowance is the lead; it would cost a further round per snapshot.
+**The steady lag** was 1.3 to 1.9 s, against the aim of 1 s. The cutoff's round has about 6 s of writes. In a typical one, match took 0.44 s, search 0.33 s, and the seven other steps 0.04 to 0.12 s each, on a round trip of 3 ms. An empty round had a lag of 0.1 to 0.2 s.
+The pacer allows that round 0.3 s of predicted work, so a lower allowance is the lead; it would cost a further round per snapshot. Later snapshots with three or four rounds had lags of 0.9 to 2.0 s, so that may not suffice.
 
 **The burst** took 21.7 s: 1.7 in match, 14.2 in merge, 3.4 in finish and 1.3 in prepare. The median node ended its merge after 5.5 s, with about 70 microseconds of CPU time per fan, and no node waited much for its disk. The last 5 s waited for up to four machines on busy hosts,
 longest for the coordinator. The takedown took 5.5 s, of which 3.9 were in merge.
 
-LOST
+**A destroyed machine** delayed a snapshot by 31.6 s and the next by 8.1 s: 17.7 s to rebuild the partitions, and 8.7 s to load the shards. No lookup failed after its retries, and the slowest took 2.2 s. No other node was quarantined at any time.
 
-**Memory.** No machine vanished and no process exited. Every node's peak was between 3,031 and PEAK MiB, of a limit of 3,585. The kernel's `MemAvailable` fell to 72 MiB on one machine during the item load, though. On a node that was examined later, 260 MiB of anonymous pages
+**One user with 20,000 lookups per second**, which is what the most popular user gets at full size, did not delay the rounds. Those lookups had a p99 of 33 to 87 ms, like all others.
+
+**Memory.** No machine vanished and no process exited. Every node's peak was between 3,031 and 3,078 MiB, of a limit of 3,585. The kernel's `MemAvailable` fell to 72 MiB on one machine during the item load, though. On a node that was examined later, 260 MiB of anonymous pages
 belonged to no process, probably as parts of huge pages that await a split. That may explain the machines that vanished in earlier runs, but nothing confirms it.
 
 ## Admission at full size
@@ -66,3 +68,8 @@ This is arithmetic. The tenth size used 0.82 of the disk capacity and 0.65 of th
 That is 90% of the capacity on 423 machines. **430 machines** are at 88% of the disk capacity and 72% of the memory capacity.
 
 The join should take 35 to 40 minutes there (extrapolated). A node has the same users as at the tenth size, but every node scans its items for each of ten times as many sparse users, and receives 2.6 times the balls.
+
+## A quarantine in the simulation
+
+A node whose load dipped every 2.7 s was quarantined in 2 of 120 seeds, because two consecutive speed tests ended in dips. A test now counts the higher of the CPU shares at its start and at its end, and none of the 120 seeds fails.
+A longer average was rejected, since it would delay the detection of every node that becomes slow while it is busy.
