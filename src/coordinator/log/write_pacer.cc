@@ -92,8 +92,11 @@ WritePacer::Work WritePacer::GetAdmittedWork() const {
 
 void WritePacer::BeginRound() {
   const double elapsed_seconds = GetSecondsSinceRoundStart();
-  item_change_rate_ += (CountItemChanges(backlog_) - item_change_rate_ * elapsed_seconds) /
-                       std::max(elapsed_seconds, GetIntervalSeconds());
+  const auto update_rate = [&](double& rate, double count) {
+    rate += (count - rate * elapsed_seconds) / std::max(elapsed_seconds, GetIntervalSeconds());
+  };
+  update_rate(item_change_rate_, CountItemChanges(backlog_));
+  update_rate(removal_rate_, backlog_.removal_count);
   round_number_ = state_.head.round().number() + 1;
   round_start_time_ = runtime_.GetMonotonicTime();
   round_exempt_item_count_ = exempt_item_count_;
@@ -179,10 +182,11 @@ pb::RowCounts WritePacer::GetAllowance() const {
 
 pb::RowCounts WritePacer::GetRequestLimit() const { return CountRows(IsActive() ? kMinWorkSeconds : 0); }
 
+// Removals also have their own rate, or a topic's recent growth would hide the start of its takedown.
 double WritePacer::CountBurstChanges() const {
-  const double expected_count =
-      item_change_rate_ * (GetSecondsSinceRoundStart() + kBurstToleranceFraction * GetIntervalSeconds());
-  return std::max(0.0, CountItemChanges(backlog_) - expected_count);
+  const double seconds = GetSecondsSinceRoundStart() + kBurstToleranceFraction * GetIntervalSeconds();
+  return std::max({0.0, CountItemChanges(backlog_) - item_change_rate_ * seconds,
+                   backlog_.removal_count - removal_rate_ * seconds});
 }
 
 // Fewer changes are not worth a round, or may be one batch of the steady load.

@@ -98,6 +98,7 @@ class WritePacer {
   pb::RowCounts reserved_rows_;
   Duration reservation_end_{};
   double item_change_rate_ = 0;  // This is the mean per second over about the last interval.
+  double removal_rate_ = 0;      // This is the same mean for the removals alone.
   // The minimum of CountBurstChanges since the last growth of a burst.
   double burst_change_count_ = 0;
   Duration burst_idle_time_{};

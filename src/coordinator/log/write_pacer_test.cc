@@ -118,6 +118,18 @@ TEST_F(WritePacerTest, ABurstExceedsTheBudgetButOrdinaryItemsDoNot) {
   EXPECT_EQ(admitted_names_.back(), "ordinary");
 }
 
+TEST_F(WritePacerTest, CollectsTheTakedownOfATopicThatHasJustBeenGrowing) {
+  cutoff_time_ = runtime_.time + 1s;
+  backlog_.item_count = 100'000;
+  pacer_.BeginRound();
+  state_.head.mutable_round()->set_number(1);
+  backlog_ = {};
+  pacer_.RecordBacklogChange();
+  backlog_.removal_count = 12'500;
+  pacer_.RecordBacklogChange();
+  EXPECT_EQ(pacer_.GetRoundTime(), runtime_.time + 500ms);
+}
+
 TEST_F(WritePacerTest, ABulkWriteOfNearIdenticalItemsIsExemptOnlyOnce) {
   for (int index = 0; index < 6; ++index) StartWrite("bulk", 50'000, 0, 50'000);
   // The third write exhausts the exemption. Its other items pass as the only unfinished paced ones.
