@@ -3,6 +3,7 @@
 Each argument, such as three=viral,edge, names a setup and its scenarios. The arguments run concurrently, each
 on a cluster of its own, and all lists that `snapknn bench` samples are verified. A line of the output has the
 lag in seconds, the core-seconds beyond those of a steady snapshot, and the write p99 in milliseconds.
+A cluster that paces a burst finishes it in the stage `hold`.
 """
 
 import argparse
@@ -56,7 +57,7 @@ def measure_storms(experiment: str, options: argparse.Namespace) -> list[str]:
             f"{name} {stage['lag_max_ms'] / 1000:.2f} {stage['core_seconds'] - steady_core_seconds:.2f} "
             f"{stage['write_p99_ms']:.0f}"
             for name, stage in scenario["stages"].items()
-            if name not in ("hold", "after")
+            if name != "after"
         )
         for scenario in storms
     ]
