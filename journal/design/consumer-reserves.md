@@ -22,20 +22,21 @@ so one at the limit of 4,096 counted as 65 searches toward a round's limit, and 
 
 ## Results
 
-Three nodes of one thread on a busy machine with AMX; old and new alternated.
+Three nodes of one thread ran on a busy machine. The first two columns alternated. The last one ran later, beside other work, after the thresholds of a cutoff were spread.
 
 `bench --scenario consume` on `flat` had 20,000 users and 500,000 items. A fifth of the users excluded 20 items in each of 60 snapshots.
 
-| | Fixed reserve | Longer lists |
-|---|---|---|
-| Exclusions per search, the first 400 included | 43 | 297 |
-| Core-seconds per snapshot | 2.73, 2.48, 2.28 | 0.44, 0.47, 0.39 |
-| Lag, median and maximum, ms | 813 to 936; 1,645 to 2,016 | 95 to 108; 605 to 993 |
+| | Fixed reserve | Longer lists | Final |
+|---|---|---|---|
+| Exclusions per search, the first 400 included | 43 | 297 | 284 |
+| Core-seconds per snapshot | 2.73, 2.48, 2.28 | 0.44, 0.47, 0.39 | 0.45, 0.44, 0.42 |
+| Lag, median and maximum, ms | 813 to 936; 1,645 to 2,016 | 95 to 108; 605 to 993 | 87 to 135; 532 to 1,476 |
 
 In one run each with `--memory-limit 500MB`, 2,000 of 10,000 users were at the exclusion limit, and excluded 20 items in each of 30 snapshots. That took 345 rounds and 30,000 searches before, and takes 30 rounds and 2,000 searches now.
 
 ## Wrong guesses
 
+- Spreading the thresholds should have lowered the largest lag, and these runs do not show that.
 - Extensions were first chosen only among the users that the same round had edited. Rounds without searches then forgot theirs, and users at the limit still took 13 rounds for one snapshot. A shard now keeps the postponed slots.
 - The thresholds of a cutoff first differed by user ID. That split the users of one vector over several snapshots, and 198 of 880 lost their shared query. They now differ by ball.
 - The coordinator took the longer lists for obsolete bytes, since it estimates lists at k plus the reserve (`Capacity::EstimateExtraListBytes`).
