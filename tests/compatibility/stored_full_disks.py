@@ -60,9 +60,13 @@ def check_archive(path, directory):
         # The old and the new lists together exceed the disks.
         remedy = "before the pending snapshots are published. Add nodes, or raise --disk-limit"
         wait_until(lambda: remedy in str(get_status(cluster)["problems"]), "the status names the remedy")
+        assert get_status(cluster)["disk_capacity_used"] > 2
         cluster.stop()
-        run_snapknn("cluster", "up", "--directory", cluster.directory, "--disk-limit=100MB")
+        run_snapknn("cluster", "up", "--directory", cluster.directory, "--disk-limit=40MB")
         wait_until(lambda: is_expiry_published(cluster), "the expiry is published")
+        wait_until(
+            lambda: 0.7 < get_status(cluster)["disk_capacity_used"] < 1, "disk_capacity_used is 0.7 to 1"
+        )
         client = cluster.connect()
         entries = call_with_retries(lambda: client.get_lists(range(USER_COUNT))).entries
         assert {tuple(entry.ids) for entry in entries} == {tuple(ITEM_COUNT // 2 + np.arange(cluster.k))}

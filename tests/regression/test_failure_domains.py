@@ -60,6 +60,7 @@ def test_lost_failure_domain_keeps_the_disk_capacity(start_cluster):
             return wait_until(lambda: client.get_status()["disk_capacity_used"], "the capacity is known")
 
         initial_share = read_used_share()
+        assert initial_share > 0.17
         for node in cluster.list_processes("node")[-3:]:
             stop_process(node)
         for _ in range(10):

@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 
 import snapknn
+from tests.support.client import wait_until
 from tests.support.processes import LONG_FAILURE_TIMEOUT
 
-DIMENSION, BATCH_SIZE, DISK_LIMIT_MB = 1024, 500, 90
+DIMENSION, BATCH_SIZE, DISK_LIMIT_MB = 1024, 500, 84
 
 
 @pytest.mark.slow
@@ -35,6 +36,10 @@ def test_items_of_one_topic_fill_no_disk(start_cluster):
                     first_id + np.arange(BATCH_SIZE), generate_vectors(generator.choice(centers, BATCH_SIZE))
                 )
         client.take_snapshot()
+        wait_until(
+            lambda: client.get_status()["disk_capacity_used"] == pytest.approx(0.44, abs=0.02),
+            "disk_capacity_used is 0.44",
+        )
         client.set_snapshot_interval(30_000)
         for first_id in range(50_000, 95_000, BATCH_SIZE):
             try:

@@ -201,11 +201,12 @@ class StormCluster:
         self.check_snapshot("first items")
 
 
-def run_storms(start_cluster, shape):
+def run_storms(start_cluster, shape, min_disk_capacity_used=0):
     print(shape)
     cluster = StormCluster(start_cluster, shape)
     with cluster.monitor_disks():
         cluster.load_rows()
+        assert call_with_retries(cluster.client.get_status)["disk_capacity_used"] >= min_disk_capacity_used
         cluster.client.execute("KNN.ADMIN", "SET", "SNAPSHOT-INTERVAL", 5000)
         cluster.run_viral_topic()
         cluster.run_sparse_users()
@@ -214,7 +215,8 @@ def run_storms(start_cluster, shape):
 
 
 def test_storms_on_small_disks(start_cluster):
-    run_storms(start_cluster, Shape(seed=0, dimension=64, k=50, node_count=4, fill=0.8))
+    shape = Shape(seed=0, dimension=64, k=50, node_count=4, fill=0.8)
+    run_storms(start_cluster, shape, min_disk_capacity_used=0.7)
 
 
 def test_storms_with_many_threads_on_a_small_node(start_cluster):

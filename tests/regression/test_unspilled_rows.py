@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 import snapknn
 from tests.regression.test_capacity_limits import assert_sample_is_exact
@@ -46,7 +47,7 @@ def test_round_waits_for_space_on_full_file_systems(tmp_path):
             mount --mkdir --bind "$directory/node-0/$index" "$directory/node-$index"
         done
         "$0" cluster up --directory "$directory" --nodes 3 --threads-per-node 1 --snapshot-interval 0 "$@" """
-    flags = [*FLAGS, "--dimension=4", "--k=200", "--disk-limit=2GB"]
+    flags = [*FLAGS, "--dimension=4", "--k=200", "--disk-limit=640MB"]
     generator = np.random.default_rng(0)
     users, items = generator.random((8000, 4), np.float32), generator.random((4000, 4), np.float32)
     with contextlib.closing(Cluster(tmp_path, dimension=4, k=200)) as cluster:
@@ -55,6 +56,10 @@ def test_round_waits_for_space_on_full_file_systems(tmp_path):
         with snapknn.Client(cluster.endpoints, lookup_timeout=30) as client:
             client.upsert_items(range(len(items)), items)
             client.wait_until_visible(client.upsert_users(range(len(users)), users))
+            wait_until(
+                lambda: client.get_status()["disk_capacity_used"] == pytest.approx(0.35, abs=0.04),
+                "disk_capacity_used is 0.35",
+            )
             node = cluster.list_processes("node")[0]
             directory = Path(f"/proc/{node.pid}/root{node.data_directory}")
             with keep_disks_full([directory]):
