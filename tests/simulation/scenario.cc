@@ -70,8 +70,9 @@ Tuning DrawTuning(Random& random) {
   tuning.max_round_load_bytes = 20 * tuning.round_bytes_per_node;
   lower_value(tuning.backlog_bytes_per_node, {4000, 40'000});
   lower_value(tuning.searches_per_round, {8, 40});
-  // Rounds that are sized beyond the quota of a region defer users.
-  if (tuning.searches_per_round < Tuning().searches_per_round) {
+  // Rounds that are sized beyond the quota of a region defer users. With 8 searches, that quota would be one
+  // query per node, and a snapshot would take hundreds of rounds.
+  if (tuning.searches_per_round == 40) {
     tuning.query_sender_count = 2;
     tuning.planned_quota_fraction = 4;
   }
