@@ -7,33 +7,51 @@
 
 ## design
 
+- [The block filter on AMX tiles](design/amx-filter.md)
+- [Conditioning the axes of inner products](design/axis-conditioning.md)
 - [The baseline](design/baseline.md)
 - [Measure the relatives of the storms, and what a writer sees](design/benchmark-scenarios.md)
+- [The bytes and reads of a fan](design/burst-deltas.md)
+- [One round per burst](design/burst-pacing.md)
+- [A flat scan for a burst's fans](design/burst-search.md)
 - [Change records as bitmaps](design/change-record-bitmaps.md)
+- [The time of CI](design/ci-time.md)
 - [Principal components per cluster](design/cluster-rotation.md)
+- [Rolling upgrades by one cluster version](design/cluster-version.md)
 - [Lists with a cold part](design/cold-lists.md)
+- [One scheduler for the shards' histories](design/compaction-scheduler.md)
+- [Cones: measured, not built](design/cones.md)
+- [Longer lists for users that consume theirs](design/consumer-reserves.md)
 - [One compare-and-swap key, and leases by observation](design/coordination.md)
 - [Unlinked files, full file systems and the directory lock](design/data-directory.md)
 - [Pack old deltas into runs, and slice the coordinator's work](design/delta-runs.md)
 - [The code against what it relies on](design/dependencies.md)
+- [Admission by the lists' budgets](design/disk-admission.md)
 - [Make every round's delta durable, instead of replaying the log](design/durable-deltas.md)
 - [Shards on the row cache](design/engine-rows.md)
 - [Erase deleted users by compacting shards](design/erasure.md)
+- [A stopping node hands over first](design/evacuation.md)
 - [Exclusions, ad hoc searches and changed users in the engine](design/exclusions.md)
 - [Client buffers, JSON and payload copies](design/front-end.md)
+- [Preparing the full size](design/full-size-preparation.md)
 - [Import, resuming and backup](design/import-and-backup.md)
 - [Refits and tree maintenance that follow a budget](design/incremental-refit.md)
 - [The initial join](design/initial-join.md)
 - [Load items on all threads](design/item-load.md)
 - [The Kafka example](design/kafka-example.md)
 - [The filter and the join](design/kernel.md)
+- [Labels and filters in the interfaces](design/label-interfaces.md)
+- [Labels and filters in the engine](design/labels-and-filters.md)
 - [One node of 32 threads](design/large-node.md)
 - [Concurrent large writes exceeded the memory limit](design/large-writes-in-parts.md)
 - [Memory and disk limits](design/limits.md)
+- [An entry budget and a delta quota](design/list-budgets.md)
+- [Default lookups without a coordinator](design/lookups-without-a-coordinator.md)
 - [Serving lookups](design/lookups.md)
 - [Measurements of the whole cluster](design/measurements.md)
 - [3 million users and 20 million items under a real memory limit](design/memory-limit.md)
 - [Metadata members: identity, damaged logs, quorum size and browsers](design/metadata-members.md)
+- [One prediction of a node's usage](design/node-usage.md)
 - [Pace writes by the measured time of rounds](design/pacing.md)
 - [Exports in pages, and their leases](design/paged-export.md)
 - [Partitions in pages](design/partition-pages.md)
@@ -57,6 +75,7 @@
 - [Run the production node in a deterministic simulation](design/simulation.md)
 - [Estimating a cluster's size](design/sizing.md)
 - [Finding a node that is alive but slow](design/slow-nodes.md)
+- [The history of snapshots](design/snapshot-history.md)
 - [Directories that show the design](design/source-layout.md)
 - [Sparse users: resident copies or a separate group](design/sparse-users.md)
 - [Searches split by subtree](design/subtree-search.md)
@@ -64,6 +83,7 @@
 - [Removed IDs: a broadcast against targeted messages](design/targeted-removals.md)
 - [A tenth of the full size](design/tenth-size.md)
 - [1,000 nodes: what grew faster than the work](design/thousand-nodes.md)
+- [Unread columns are judged by name, and files by their rows](design/unread-columns.md)
 - [Check histories of real processes against brute force](design/verification.md)
 - [Viral topic: hot items instead of omitted ranges](design/viral-topic.md)
 - [Window edge: a reserve inside a fixed ball](design/window-edge.md)
@@ -152,6 +172,7 @@
 - [Heavy packet loss passed the loss test](fixes/health/inconclusive-loss-tests.md)
 - [Three faults in starting a local cluster](fixes/health/local-cluster-restarts.md)
 - [Lowering the failure timeout evicted a healthy node](fixes/health/lowered-failure-timeout.md)
+- [The history checker blamed retention for a load that had timed out](fixes/health/missing-record-taken-for-gone.md)
 - [Faulty nodes that pass the tests by chance](fixes/health/packet-loss.md)
 - [Rolling updates did not wait for lost copies](fixes/health/readiness-before-repair.md)
 - [The snapshot age stood still without a majority](fixes/health/snapshot-age-without-majority.md)
@@ -169,6 +190,7 @@
 - [CSV rows were dropped or invented](fixes/import/import-dropped-csv-rows.md)
 - [Imports that dropped expire times](fixes/import/import-dropped-expire-times.md)
 - [Expire times under any name, or in XML and YAML, were dropped](fixes/import/import-future-times.md)
+- [Part files that start with an underscore or a period](fixes/import/import-hidden-names.md)
 - [`--ignore-column` needed the exact case](fixes/import/import-ignored-column-case.md)
 - [One unread Parquet column exceeded the import's memory bound](fixes/import/import-large-dictionaries.md)
 - [A late resume undid a removal](fixes/import/import-late-resume.md)
@@ -208,6 +230,8 @@
 - [The Kafka example dropped a tombstone before an insert](fixes/kafka/kafka-tombstone-before-insert.md)
 - [The Kafka example misjudged values with a type key](fixes/kafka/kafka-typed-values.md)
 - [The Kafka example exited in `get_watermark_offsets`](fixes/kafka/kafka-watermarks-during-an-outage.md)
+- [The window of a replayed item, and idle fetches](fixes/kafka/kafka-window-and-idle-fetches.md)
+- [A trailing transaction marker was not passed without a checkpoint](fixes/kafka/marker-without-a-checkpoint.md)
 
 ## fixes/leads
 
@@ -257,9 +281,9 @@
 - [One filled disk stopped all inserts](fixes/memory/one-undersized-node-stops-inserts.md)
 - [The health check passed while one node held all shards](fixes/memory/only-one-node-holds-shards.md)
 - [Rewritten items took a node above its memory limit](fixes/memory/pinned-spilled-messages.md)
-- [Raising the memory limits can fill the disk capacity for a while (open)](fixes/memory/raised-memory-limit.md)
+- [Raising the memory limits can fill the disk capacity for a while](fixes/memory/raised-memory-limit.md)
 - [A growing topic stopped all inserts](fixes/memory/replan-for-uneven-memory.md)
-- [A restart of one of two small members stops inserts (open)](fixes/memory/restart-of-a-small-member.md)
+- [A restart of one of two small members stops inserts](fixes/memory/restart-of-a-small-member.md)
 - [Exclusions that ended exceeded the memory limit](fixes/memory/score-request-memory.md)
 - [An added node was too small for its share](fixes/memory/small-node-joins.md)
 - [A cluster without items was full](fixes/memory/unbounded-balls-fill-memory.md)
@@ -291,6 +315,7 @@
 - [A restart of all processes waits for a lost member](fixes/metadata/restart-without-a-member.md)
 - [A metadata leader with a slow link stopped the cluster](fixes/metadata/slow-metadata-leader.md)
 - [A slow rejoin stopped the healthy members](fixes/metadata/slow-rejoin-stops-healthy-members.md)
+- [A space alarm made an intact replica look corrupt](fixes/metadata/space-alarm-looks-corrupt.md)
 - [An earlier version of a metadata value passed the checksums](fixes/metadata/stale-metadata-value.md)
 - [The query of an abandoned recovery stopped the writes](fixes/metadata/stale-witness-query.md)
 - [The newest metadata stayed refused after a rollback](fixes/metadata/term-on-rolled-back-metadata.md)
@@ -304,6 +329,7 @@
 - [A drain removed the majority, or was dropped](fixes/placement/drain-removes-majority.md)
 - [A drained node stayed the coordinator](fixes/placement/drained-coordinator.md)
 - [A drained node rejoined at a restart](fixes/placement/drained-node-rejoins.md)
+- [A new coordinator let stopping nodes leave with the last copies of segments](fixes/placement/handover-with-a-new-coordinator.md)
 - [A replaced coordinator deleted a counted copy](fixes/placement/late-removal-of-a-copy.md)
 - [The loss of a failure domain stopped inserts](fixes/placement/lost-domain-stops-inserts.md)
 - [A new address renamed a node and stopped its cluster](fixes/placement/new-address-renamed-node.md)

@@ -73,3 +73,8 @@ The join should take 35 to 40 minutes there (extrapolated). A node has the same 
 
 A node whose load dipped every 2.7 s was quarantined in 2 of 120 seeds, because two consecutive speed tests ended in dips. A test now counts the higher of the CPU shares at its start and at its end, and none of the 120 seeds fails.
 A longer average was rejected, since it would delay the detection of every node that becomes slow while it is busy.
+
+## The query quota in the simulation
+
+To reach the deferral of users, seeds with small rounds got a quota for 2 senders instead of 40. With 8 searches per round, that left one query per node, and 4 of about 2,500 seeds missed a deadline of 120 s.
+A log of their rounds showed no stall: each round searched one to three of 300 users. All four passed with the former quota. So only seeds with 40 searches per round now get the smaller quota, and the deadlines are unchanged. 3,000 further seeds passed.

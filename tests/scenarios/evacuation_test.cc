@@ -226,5 +226,41 @@ TEST_P(EvacuationTest, NodeThatIsKilledMeanwhileReturnsWithItsShare) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, EvacuationTest, testing::Range(0, 4));
 
+// With one shard, most nodes own no rows, and wait only for their segments.
+class SlowRepairEvacuationTest : public EvacuationTest {
+ protected:
+  SlowRepairEvacuationTest() {
+    scenario_.config.failure_timeout = 15s;
+    shard_count_ = 1;
+  }
+};
+
+TEST_P(SlowRepairEvacuationTest, NewCoordinatorLeavesALiveCopyOfEverySegment) {
+  constexpr size_t kObserver = kNodeCount + 3;
+  for (size_t machine = kNodeCount; machine <= kObserver; ++machine) cluster_->AddMachine();
+  for (size_t machine = kNodeCount; machine <= kObserver; ++machine)
+    ASSERT_LT(MeasureTimeUntil([&] { return IsReady(machine); }), 2min);
+  // A writer stores a segment on its own disk and on those of its successors.
+  const size_t first_machine = coordinator_ == 0 || coordinator_ == 1 ? 2 : coordinator_ == 2 ? 3 : 0;
+  ASSERT_EQ(DescribeResult(WriteRows(first_machine)), "OK");
+  const auto set_disks_full = [&](bool is_full) {
+    for (const size_t machine : cluster_->GetMachines())
+      cluster_->GetDisk(machine).GetConditions().is_full = is_full;
+  };
+  // No segment can be copied until the coordinator has changed.
+  set_disks_full(true);
+  for (size_t machine = first_machine; machine < first_machine + 3; ++machine) StartStop(machine);
+  AdvanceTime(2s);
+  StartStop(coordinator_);
+  AdvanceTime(2s);
+  set_disks_full(false);
+  EXPECT_LT(MeasureStopSeconds(), 120);
+  AdvanceTime(30s);
+  EXPECT_EQ(GetStatus(kObserver).GetValue().unavailable_segment_count(), 0);
+  EXPECT_EQ(CountNewProbes("evacuated_node_left"), 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowRepairEvacuationTest, testing::Range(0, 12));
+
 }  // namespace
 }  // namespace snapknn::node::evacuation_test

@@ -174,7 +174,7 @@ bool SegmentRepair::AreInventoriesCurrent() const {
                              [&](rpc::NodeId node) { return IsInventoryCurrent(node); });
 }
 
-std::vector<bool> SegmentRepair::FindConfirmedHolders() const {
+std::vector<bool> SegmentRepair::FindResponsiveHolders() const {
   const rpc::Topology& topology = *state_.topology;
   // A copy counts only if its process is the one that reported it, and is not known to have failed.
   std::vector<bool> is_counted(topology.GetPlacement().members_size());
@@ -182,8 +182,15 @@ std::vector<bool> SegmentRepair::FindConfirmedHolders() const {
     const rpc::NodeId node = topology.FindNode(process.name());
     const auto incarnation = inventory_incarnations_.find(node);
     if (incarnation == inventory_incarnations_.end()) continue;
-    is_counted[node] = incarnation->second == process.incarnation() && IsRepairTarget(topology, node);
+    is_counted[node] = incarnation->second == process.incarnation();
   }
+  return is_counted;
+}
+
+std::vector<bool> SegmentRepair::FindConfirmedHolders() const {
+  std::vector<bool> is_counted = FindResponsiveHolders();
+  for (rpc::NodeId node = 0; node < is_counted.size(); ++node)
+    is_counted[node] = is_counted[node] && IsRepairTarget(*state_.topology, node);
   return is_counted;
 }
 
@@ -209,8 +216,13 @@ bool SegmentRepair::AreCopiesReplaced(rpc::NodeId node) const {
 }
 
 bool SegmentRepair::NeedsEvacuatingNodes() const {
-  return segments_.CountSegments(
-             [&](const Holders& holders) { return DependsOnEvacuatingNodes(*state_.topology, holders); }) > 0;
+  // A new coordinator knows no holder yet, and a holder that has just failed is still in the placement.
+  if (!AreInventoriesCurrent()) return true;
+  const std::vector<bool> is_responsive = FindResponsiveHolders();
+  return segments_.CountSegments([&](const Holders& holders) {
+    return DependsOnEvacuatingNodes(*state_.topology,
+                                    SegmentDirectory::FilterHolders(holders, is_responsive));
+  }) > 0;
 }
 
 void SegmentRepair::UpdateAvailability() {

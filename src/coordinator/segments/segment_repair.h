@@ -98,6 +98,8 @@ class SegmentRepair {
   }
   bool AreInventoriesCurrent() const;
   Task<> FetchInventory(rpc::NodeId node, std::stop_token stop);
+  // Returns for each node whether its copies are known to exist.
+  std::vector<bool> FindResponsiveHolders() const;
   // Returns for each node whether its copies are known to exist, and will stay in the cluster.
   std::vector<bool> FindConfirmedHolders() const;
   // Visits the segments in slices. It stops early if the placement changes.
