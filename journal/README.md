@@ -63,6 +63,7 @@
 - [One policy decides on quarantines](design/quarantine-policy.md)
 - [Readiness, and the state of the metadata members](design/readiness.md)
 - [Moving partitions: a lost node, a joining node and a replan](design/recovery.md)
+- [Comparisons of earlier releases](design/release-comparisons.md)
 - [Removals: finding the lists that hold a removed item](design/removals.md)
 - [Keep request tokens in sorted runs on the nodes' disks](design/request-tokens.md)
 - [A round's writes overloaded single nodes](design/round-load.md)

@@ -108,7 +108,8 @@ TEST_P(ShardMoveTest, ReturningNodeTakesItsShareOnlyOnceItHasLoadedIt) {
 }
 
 TEST_P(ShardMoveTest, LoadsOutlastTheCoordinatorAndALostHolder) {
-  SetBackgroundJobDelay(100ms);
+  // With this delay, the loads outlast the latest time of the kill.
+  SetBackgroundJobDelay(200ms);
   cluster_->KillProcess(GetPeer(0));
   cluster_->StartProcess(GetPeer(0));
   AdvanceTime(scheduler_.GetRandom().DrawDuration(1s, 4s));
