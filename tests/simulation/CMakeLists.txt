@@ -11,5 +11,5 @@ add_test(NAME simulation_seeds COMMAND simulate --count 300 --required-probes
 # This seed found journal/fixes/erasure/erasure-slower-than-its-timeout.md. Any change of timing gives it another course.
 add_test(NAME simulation_slow_erasure COMMAND simulate --seed 4391)
 # Each process has its own addresses and hash seeds.
-add_test(NAME simulation_replay COMMAND sh -c "test \"$($0 --count 12)\" = \"$($0 --count 12)\"" $<TARGET_FILE:simulate>)
+add_test(NAME simulation_replay COMMAND bash -c "diff <($0 --count 12) <($0 --count 12)" $<TARGET_FILE:simulate>)
 set_tests_properties(simulation_seeds simulation_slow_erasure simulation_replay PROPERTIES ${module_test_properties})
