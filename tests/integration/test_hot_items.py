@@ -83,11 +83,13 @@ def test_identical_users_share_a_search_despite_their_exclusions(start_cluster, 
     generator = np.random.default_rng(3)
     cluster = start_cluster(dimension=DIMENSION, metric=metric)
     checked = load_cluster(cluster, generator, np.ones(DIMENSION))
-    nearest_ids = checked.get_client().search_items(Search(user_id=0, count=200)).entries[0].ids
+    nearest_ids = checked.get_client().search_items(Search(user_id=0, count=350)).entries[0].ids
 
-    # The users exclude from none to 99 of their nearest items.
+    # The users exclude from none to 99 of their nearest items. A third of those outlast the expiry,
+    # which exhausts even the longer lists of the users with many exclusions.
+    candidate_ids = np.concatenate([nearest_ids[:100], nearest_ids[300:]])
     exclusion_counts = FAN_IDS % 100
-    excluded_ids = [generator.permutation(nearest_ids[:150])[:count] for count in exclusion_counts]
+    excluded_ids = [generator.permutation(candidate_ids)[:count] for count in exclusion_counts]
     checked.send_write(
         Write(
             excluded_user_ids=np.repeat(FAN_IDS, exclusion_counts),
@@ -95,7 +97,7 @@ def test_identical_users_share_a_search_despite_their_exclusions(start_cluster, 
         )
     )
     checked.check_snapshot()
-    checked.send_write(Write(expired_item_ids=nearest_ids[:100]))
+    checked.send_write(Write(expired_item_ids=nearest_ids[:300]))
     record = checked.check_snapshot()
     assert record["search_count"] >= len(FAN_IDS)
     assert record["search_delivery_count"] < len(FAN_IDS)
