@@ -1,7 +1,7 @@
 # The time of CI
 
 `.ci/run` took 31 to 48 minutes in seven serial stages. The target is 15 minutes on 32 cores with warm caches.
-Each figure below is from one run on a busy machine. The new schedule has not run as a whole.
+The figures of the first table are each from one run on a busy machine.
 
 | Work | CPU seconds | Notes |
 |---|---|---|
@@ -20,6 +20,20 @@ more CPU time, and `JoinTest.EqualsBruteForceInRotatedCells` has a fifth of thei
 - One pytest worker runs per two cores, longest test first. The default scheduler of pytest-xdist gives one worker
   many consecutive tests, and the fault scenarios are consecutive.
 - A pass of clang-tidy is cached by its inputs, without the checkout's path.
+
+- The thread sanitizer runs only the first parameter of each scenario. None of the 725 scenarios started a thread under `strace`, so only the order of locks can fail there. The others took 43% of that stage's summed time.
+- The simulation's tests start first, and their replays run concurrently. In sequence, one of them took 570 s under the address sanitizer.
+- The client tests run in parallel: 209 s instead of 413 s.
+
+## Result
+
+One run on an otherwise nearly idle machine of 32 cores took 893 s, after a change of three test files. After changes of most headers, and beside other work, the first phase took 416 s.
+
+| Phase | Seconds | Longest stage |
+|---|---|---|
+| Compilers and linters | 65 | The build with the address sanitizer |
+| C++ tests | 489 | The address sanitizer. All cores are busy until the last seconds, so only fewer tests or more cores would shorten it |
+| Cluster tests | 339 | `make test`, with 9 workers on 18 cores |
 
 ## What failed
 

@@ -165,9 +165,11 @@ def test_nodes_lose_nothing_when_etcd_reaches_its_quota(start_member_cluster, tm
     assert not any("corrupt" in member.log_file.read_text() for member in members)
 
 
-@pytest.mark.parametrize("is_alarm_cleared", [False, True])
+@pytest.mark.parametrize(
+    "steps", [["defragment"], ["deactivate", "defragment"], ["defragment", "deactivate"]]
+)
 def test_transaction_that_a_space_alarm_refused_is_no_sign_of_corruption(
-    start_member_cluster, tmp_path, is_alarm_cleared
+    start_member_cluster, tmp_path, steps
 ):
     (member,) = start_member_cluster(1)
     (host,) = create_hosts(1)
@@ -186,12 +188,17 @@ def test_transaction_that_a_space_alarm_refused_is_no_sign_of_corruption(
     call_etcd("maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE"})
     with pytest.raises(http.client.HTTPException, match="space exceeded"):
         call_etcd("kv/txn", {"compare": [pair | {"target": "VALUE"}], "success": [{"request_put": pair}]})
-    # Either call applies an entry after the refused one.
-    if is_alarm_cleared:
-        call_etcd("maintenance/alarm", {"action": "DEACTIVATE", "alarm": "NOSPACE"})
-    else:
-        call_etcd("maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": 1})
-    call_etcd("maintenance/defragment", {})  # This commits the applied index to the database.
+    # This applies an entry after the refused one. A defragmentation commits the applied index.
+    call_etcd("maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": 1})
+    for step in steps:
+        if step == "defragment":
+            call_etcd("maintenance/defragment", {})
+            continue
+        for member_id in (0, 1):
+            call_etcd(
+                "maintenance/alarm", {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": member_id}
+            )
+        time.sleep(0.5)  # etcd commits its database every 100 ms.
     member.kill()
     member.start()
     wait_for_phase([member])

@@ -67,7 +67,6 @@ class EvacuationTest : public ClusterFixture {
       EXPECT_EQ(DescribeResult(RunCall(cluster_->CallWithCallback<LookupReply>(machine, look_up_all_shards))),
                 "OK");
       EXPECT_LT((scheduler_.GetTime() - start_time) / 1.0s, 0.5);
-      AdvanceTime(scheduler_.GetRandom().DrawDuration(1ms, 400ms));
       return is_done();
     };
     ASSERT_LT(MeasureTimeUntil(run_load), 2min);

@@ -93,8 +93,10 @@ void RequireCurrentHead(BoltFile& file, const std::string& stored_head, uint64_t
   for (const auto* entries : {&log.covered_entries(), &log.entries()}) {
     for (const etcd::Entry& entry : *entries) {
       etcd::Request request;
-      if (entry.index() > applied_index || !request.ParseFromString(entry.data())) continue;
+      if (!request.ParseFromString(entry.data())) continue;
+      // The database may lack the alarm before its applied index has reached this entry.
       if (request.alarm().action() == etcd::Request::Alarm::DEACTIVATE) missed_index = 0;
+      if (entry.index() > applied_index) continue;
       if (std::ranges::count(request.transaction().comparisons(), stored_head,
                              &etcd::Request::Comparison::value) > 0) {
         missed_index = entry.index();
