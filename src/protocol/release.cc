@@ -4,7 +4,10 @@
 namespace snapknn {
 
 const Release& GetCurrentRelease() {
-  static const Release release{.cluster_versions = {7, 7}, .supervisor_versions = {3, 3}};
+  static const Release release = [] {
+    Release release{.cluster_versions = {7, kClusterVersion8}, .supervisor_versions = {3, 3}};
+    return release;
+  }();
   return release;
 }
 

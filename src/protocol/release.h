@@ -7,6 +7,9 @@
 
 namespace snapknn {
 
+// The cluster version of release 0.7. Code that tests for it goes when the support for version 7 does.
+constexpr uint32_t kClusterVersion8 = 8;
+
 // Both ends are inclusive.
 struct VersionRange {
   bool Contains(uint32_t version) const { return min <= version && version <= max; }

@@ -7,7 +7,8 @@ namespace snapknn::rpc {
 std::optional<VersionGate::Requirement> VersionGate::FindInactiveField(
     const google::protobuf::Message& message) const {
   // Reflection is slow, so it runs only until the upgrade is finalized.
-  if (active_version_ >= release_.cluster_versions.max) return std::nullopt;
+  const auto is_active = [this](const auto& gate) { return gate.second <= active_version_; };
+  if (std::ranges::all_of(release_.field_versions, is_active)) return std::nullopt;
   const google::protobuf::Reflection& reflection = *message.GetReflection();
   std::vector<const google::protobuf::FieldDescriptor*> fields;
   reflection.ListFields(message, &fields);

@@ -109,7 +109,14 @@ TEST_P(StalenessTest, ALongLeaseOutlastsTwoCoordinators) {
   EXPECT_EQ(ReadHead().inherited_lease_ms(), 0);
 }
 
-TEST_P(StalenessTest, AMinorityOfUpgradedNodesLeavesTheMetadataToTheEarlierRelease) {
+class OldestVersionTest : public StalenessTest {
+ protected:
+  OldestVersionTest() { scenario_.starts_with_previous_release = true; }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OldestVersionTest, testing::Range(0, 3));
+
+TEST_P(OldestVersionTest, AMinorityOfUpgradedNodesLeavesTheMetadataToTheEarlierRelease) {
   KillAllNodes();
   AdvanceTime(1s);
   pb::Head old_head = ReadHead();

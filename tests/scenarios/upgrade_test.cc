@@ -16,6 +16,8 @@ using testing::StartsWith;
 
 class UpgradeTest : public ClusterFixture {
  protected:
+  UpgradeTest() { scenario_.starts_with_previous_release = true; }
+
   void RestartWithRelease(size_t machine, const Release& release) {
     cluster_->KillProcess(machine);
     cluster_->GetReleases().InstallRelease(machine, release);
@@ -65,12 +67,13 @@ class UpgradeTest : public ClusterFixture {
     return machine;
   }
 
-  const uint32_t version_ = GetCurrentRelease().cluster_versions.max;
+  const uint32_t version_ = GetCurrentRelease().cluster_versions.min;
+  const Release old_release_ = CreateRelease(version_);
   const Release next_release_ = CreateRelease(version_ + 1);
 };
 
 TEST_P(UpgradeTest, KeepsTheVersionThroughARollAndARollback) {
-  for (const Release& release : {next_release_, GetCurrentRelease()}) {
+  for (const Release& release : {next_release_, old_release_}) {
     for (size_t machine = 0; machine < kNodeCount; ++machine) {
       RollNode(machine, release);
       EXPECT_LT(MeasureVisibilitySeconds(machine), 1);
@@ -134,7 +137,7 @@ TEST_P(UpgradeTest, ANodeThatRollsBackDuringTheFinalizationExits) {
     while (GetProbeCounts()["upgrade_finalized"] == finalization_count)
       co_await SleepFor(cluster_->GetClient(), 10us);
     cluster_->GetMetadata().GetConditions().max_latency = 1ms;
-    RestartWithRelease(machine, GetCurrentRelease());
+    RestartWithRelease(machine, old_release_);
   });
   cluster_->GetMetadata().GetConditions().max_latency = 400ms;
   ASSERT_EQ(FinalizeUpgrade(coordinator), "OK");

@@ -122,7 +122,7 @@ class Cluster {
   Network network_;
   MetadataServer metadata_;
   SegmentAudit segment_audit_{scheduler_, metadata_};
-  Releases releases_{metadata_};
+  Releases releases_{metadata_, scenario_.starts_with_previous_release};
   MachineConditions client_conditions_;
   std::deque<Machine> machines_;
   std::set<size_t> active_machines_;

@@ -11,17 +11,19 @@ namespace snapknn::simulation {
 
 Release CreateRelease(uint32_t version) {
   Release release = GetCurrentRelease();
-  if (version > release.cluster_versions.max) release.cluster_versions = {version - 1, version};
+  release.cluster_versions = {std::max(version - 1, release.cluster_versions.min), version};
   return release;
 }
 
-Releases::Releases(MetadataServer& metadata) {
+Releases::Releases(MetadataServer& metadata, bool starts_with_previous_release)
+    : initial_release_(starts_with_previous_release ? CreateRelease(GetCurrentRelease().cluster_versions.min)
+                                                    : GetCurrentRelease()) {
   metadata.AddCommitObserver(std::bind_front(&Releases::CheckTransaction, this));
 }
 
 const Release& Releases::GetRelease(size_t machine) const {
   const auto entry = releases_.find(machine);
-  return entry == releases_.end() ? GetCurrentRelease() : entry->second;
+  return entry == releases_.end() ? initial_release_ : entry->second;
 }
 
 bool Releases::ReplaceRefusedRelease(size_t machine, const Error& error) {

@@ -9,13 +9,14 @@
 
 namespace snapknn::simulation {
 
-// Returns the release that adds `version`, which is the current release or one of its successors.
+// Returns the release that adds `version`, which is the previous release, the current one or a successor.
+// All of them run this build's code, so the previous one is the current one that cannot be finalized.
 Release CreateRelease(uint32_t version);
 
 class Releases {
  public:
   // Checks each commit of `metadata` from now on.
-  explicit Releases(MetadataServer& metadata);
+  Releases(MetadataServer& metadata, bool starts_with_previous_release);
 
   const Release& GetRelease(size_t machine) const;
   // The later processes of `machine` run `release`.
@@ -28,6 +29,7 @@ class Releases {
  private:
   void CheckTransaction(const metadata::MetadataTransaction& transaction);
 
+  const Release initial_release_;
   std::map<size_t, Release> releases_;
   uint32_t highest_version_ = 0;  // Of all commits.
 };

@@ -171,6 +171,8 @@ Scenario DrawScenario(Random& random) {
     scenario.tuning.index.category_prefix = random.DrawOneOf({"lang:", "lang:", "lang:1", "c"});
     scenario.tuning.index.min_category_item_count = random.DrawOneOf({1, 10});
   }
+  scenario.starts_with_previous_release =
+      random.DrawBool(scenario.faults.contains(Fault::kUpgrade) ? 0.5 : 0.05);
   return scenario;
 }
 
@@ -191,6 +193,7 @@ std::string DescribeScenario(const Scenario& scenario) {
       scenario.item_id_count, tuning.max_direct_node_count, tuning.round_bytes_per_node,
       tuning.searches_per_round, tuning.max_checkpoint_age, scenario.max_cache_bytes, config.exclusion_limit);
   if (scenario.has_labels) text.insert(0, "labels ");
+  if (scenario.starts_with_previous_release) text.insert(0, "previous_release ");
   for (const Fault fault : scenario.faults) text += fmt::format(" {}", GetFaultName(fault));
   return text;
 }

@@ -78,6 +78,7 @@ struct Scenario {
   bool has_exports;
   bool has_exclusions;
   bool has_item_updates;
+  bool starts_with_previous_release = false;  // Fault::kUpgrade then activates the newest cluster version.
   bool has_labels = false;
   bool has_sources;
   bool has_searches;
