@@ -1,16 +1,23 @@
 #include "base/memory_pressure.h"
 
 #include <atomic>
+#include <thread>
 
 #include "base/allocator.h"
 
 namespace snapknn {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 constexpr uint64_t kMaxUsedPercentage = 94;
+constexpr std::chrono::seconds kMaxMemoryCheckWait{1};
+// While the check is overdue, each thread measures the memory this often.
+constexpr std::chrono::milliseconds kOverdueMeasurementPeriod{1};
 
 std::atomic<uint64_t> memory_limit_bytes = 0;
 std::atomic<uint64_t> socket_buffer_bytes = 0;
+alignas(64) std::atomic<Clock::time_point> memory_check_deadline = Clock::time_point::max();
 
 }  // namespace
 
@@ -30,6 +37,20 @@ Error CreateMemoryPressureError() {
           "with this request, the node uses over {}% of its --memory-limit of {} bytes; if retries fail too, "
           "split the request",
           kMaxUsedPercentage, memory_limit_bytes.load()};
+}
+
+void SetMemoryCheckDeadline(Clock::time_point deadline) { memory_check_deadline = deadline; }
+
+void WaitForOverdueMemoryCheck() {
+  const Clock::time_point deadline = memory_check_deadline.load(std::memory_order_relaxed);
+  if (deadline == Clock::time_point::max()) return;
+  thread_local Clock::time_point measurement_time;
+  if (Clock::now() < std::max(deadline, measurement_time + kOverdueMeasurementPeriod)) return;
+  if (IsMemoryNearLimit()) PurgeFreedMemory();
+  while (memory_check_deadline.load() == deadline && Clock::now() < deadline + kMaxMemoryCheckWait &&
+         IsMemoryNearLimit())
+    std::this_thread::sleep_for(kOverdueMeasurementPeriod);
+  measurement_time = Clock::now();
 }
 
 }  // namespace snapknn

@@ -8,6 +8,8 @@
 #include <atomic>
 #include <chrono>
 
+#include "base/memory_pressure.h"
+
 namespace snapknn {
 namespace {
 
@@ -70,6 +72,7 @@ bool AreYieldsRequested() { return yield_state.is_requested; }
 void YieldIfDue() {
   YieldState& state = yield_state;
   if (!state.is_background) return;
+  WaitForOverdueMemoryCheck();
   if (!state.is_requested && yield_request_count.load(std::memory_order_relaxed) == state.seen_request_count)
     return;
   const Clock::time_point start_time = Clock::now();

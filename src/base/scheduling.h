@@ -28,7 +28,8 @@ void MarkLatencySensitiveThread();
 void RequestYields();
 
 // A yield point: a background thread yields here about every 200 us, on request, and less often if that takes
-// long. It then costs one clock read. The caller must not hold a lock that an event loop takes.
+// long. It then costs one clock read. It also calls WaitForOverdueMemoryCheck. The caller must not hold a
+// lock that an event loop takes.
 void YieldIfDue();
 
 // Returns whether the calling thread is a background thread whose last yield point found a request.

@@ -70,8 +70,13 @@ void ResourceMonitor::RunMemoryChecks(const std::stop_token& stop) {
       update_due_time = Clock::now() + kMaxUpdateInterval;
     }
     const auto growth_time = 1s * (burst_bytes_ - resident_bytes) / kMaxGrowthBytesPerSecond;
-    std::this_thread::sleep_for(std::clamp(growth_time, kMinCheckInterval, kMaxCheckInterval));
+    const auto interval = std::clamp(growth_time, kMinCheckInterval, kMaxCheckInterval);
+    SetMemoryCheckDeadline(interval < kMaxCheckInterval ? Clock::now() + std::chrono::ceil<Clock::duration>(
+                                                                             interval + kMinCheckInterval)
+                                                        : Clock::time_point::max());
+    std::this_thread::sleep_for(interval);
   }
+  SetMemoryCheckDeadline(Clock::time_point::max());
 }
 
 void ResourceMonitor::RunDiskMaintenance(const std::stop_token& stop) {
