@@ -159,8 +159,9 @@ simulate: build ## Run the simulation for SEED_COUNT seeds from FIRST_SEED
 
 sanitize: test-asan test-tsan ## Run the C++ tests under the sanitizers
 
+# Recording 30 frames per allocation takes a fifth of the time. Run a failed test directly for the longer stacks.
 test-asan: build-asan
-	$(CTEST) --test-dir build/asan
+	ASAN_OPTIONS=malloc_context_size=4 $(CTEST) --test-dir build/asan
 
 # The simulation and its scenarios start no thread. Each scenario still runs with its first parameter, for the order of locks.
 test-tsan: build-tsan

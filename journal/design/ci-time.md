@@ -23,6 +23,7 @@ more CPU time, and `JoinTest.EqualsBruteForceInRotatedCells` has a fifth of thei
 
 - The thread sanitizer runs only the first parameter of each scenario. None of the 725 scenarios started a thread under `strace`, so only the order of locks can fail there. The others took 43% of that stage's summed time.
 - The simulation's tests start first, and their replays run concurrently. In sequence, one of them took 570 s under the address sanitizer.
+- The address sanitizer records 4 frames per allocation instead of 30, which shortens its reports but not its checks. With 3, one scenario took 57 instead of 71 CPU seconds.
 - The client tests run in parallel: 209 s instead of 413 s.
 
 ## Result
