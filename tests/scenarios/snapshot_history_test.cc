@@ -72,6 +72,19 @@ TEST_P(SnapshotHistoryTest, NamesANodeThatHoldsUpAStep) {
                             simulation::GetNodeName(GetPeer(0))));
 }
 
+TEST_P(SnapshotHistoryTest, NamesTheTimeBehindEarlierSnapshots) {
+  StartSchedule();
+  cluster_->SetPaused(GetPeer(0), true);
+  AdvanceTime(2400ms);
+  cluster_->SetPaused(GetPeer(0), false);
+  AdvanceTime(3s);
+  const pb::SnapshotHistory history = GetHistory(GetPeer(1), /*lists_only_late=*/true);
+  ASSERT_GE(history.snapshots_size(), 2);
+  EXPECT_THAT(history.snapshots(0).late_cause(), testing::Not(HasSubstr("earlier snapshots")));
+  EXPECT_THAT(history.snapshots(1).late_cause(),
+              ContainsRegex(R"(1\.. s of the lag behind earlier snapshots$)"));
+}
+
 TEST_P(SnapshotHistoryTest, NamesALostNodeAlsoAfterARestartOfAllNodes) {
   StartSchedule();
   cluster_->KillProcess(GetPeer(0));

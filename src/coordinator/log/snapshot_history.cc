@@ -40,8 +40,9 @@ std::string DescribeWait(Phase phase, const std::string& waiting_for, const Wait
   return text;
 }
 
+// `queue_duration` is the part of the activities before the previous snapshot's publication.
 std::string DescribeLag(const ActivityDurations& activities, Duration election_duration,
-                        const std::string& election_cause, Duration lag) {
+                        const std::string& election_cause, Duration queue_duration, Duration lag) {
   std::map<std::pair<Phase, std::string>, Wait> waits;
   std::map<std::string, Duration> failures;
   for (const auto& [activity, duration] : activities) {
@@ -66,6 +67,8 @@ std::string DescribeLag(const ActivityDurations& activities, Duration election_d
   for (bool is_longest = true; const auto& [duration, text] : parts) {
     if (std::exchange(is_longest, false) || duration >= kMinCauseFraction * lag) texts.push_back(text);
   }
+  if (queue_duration >= kMinCauseFraction * lag)
+    texts.push_back(fmt::format("{:.1f} s of the lag behind earlier snapshots", queue_duration / 1.0s));
   // A stored string must be valid UTF-8, which neither an error nor a truncated text needs to be.
   return boost::locale::conv::utf_to_utf<char>(
       fmt::format("{}", fmt::join(texts, "; ")).substr(0, kMaxCauseBytes));
@@ -75,8 +78,11 @@ std::string DescribeLag(const ActivityDurations& activities, Duration election_d
 
 void RecordTiming(const PhaseTracker& phases, pb::StoredSnapshot& snapshot) {
   pb::SnapshotTiming& timing = *snapshot.mutable_timing();
-  for (const auto& [phase, duration] : phases.GetDurationsSincePublication())
+  Duration duration_since_publication{};
+  for (const auto& [phase, duration] : phases.GetDurationsSincePublication()) {
     SetPhaseTime(*timing.mutable_phase_ms(), phase, duration);
+    duration_since_publication += duration;
+  }
 
   const Duration lag = std::chrono::milliseconds(snapshot.record().lag_ms());
   const ActivityDurations activities = phases.SumActivities(lag);
@@ -89,8 +95,10 @@ void RecordTiming(const PhaseTracker& phases, pb::StoredSnapshot& snapshot) {
   for (const auto& [phase, duration] : lag_durations)
     SetPhaseTime(*timing.mutable_lag_phase_ms(), phase, duration);
   timing.mutable_lag_phase_ms()->set_election(election_duration / 1ms);
-  if (snapshot.record().lag_ms() > kMaxPunctualLagMs)
-    timing.set_late_cause(DescribeLag(activities, election_duration, phases.GetElectionCause(), lag));
+  if (snapshot.record().lag_ms() <= kMaxPunctualLagMs) return;
+  const Duration queue_duration = lag - election_duration - duration_since_publication;
+  timing.set_late_cause(
+      DescribeLag(activities, election_duration, phases.GetElectionCause(), queue_duration, lag));
 }
 
 pb::SnapshotHistory ListSnapshots(const ClusterState& state, const pb::HistoryRequest& request) {
