@@ -59,6 +59,8 @@ class AxisConditioning {
   DistanceShift ConditionUser(double* components) const;
 
  private:
+  friend class IndexImageCodec;
+
   std::vector<Axis> axes_;
 };
 

@@ -23,9 +23,17 @@ class BallIndex {
         codes_(space, RowKind::kUser, kernel, tuning),
         min_queries_per_sphere_(tuning.min_queries_per_sphere) {}
 
+  // The index must be empty.
+  void SetObserver(EntryObserver observer) { table_.SetObserver(std::move(observer)); }
+
   size_t GetSize() const { return table_.GetIdCount(); }
   bool ContainsBall(uint64_t id) const { return table_.FindRow(id).has_value(); }
   void VisitEntries(RowTable::EntryVisitor visit) const { table_.VisitEntries(visit); }
+  // See RowTable::ReadEntries. A row has the vector, followed by the bound.
+  RowId ReadEntries(RowId first_row, size_t max_row_count,
+                    absl::FunctionRef<void(std::span<const NewEntry>)> visit) const {
+    return table_.ReadEntries(first_row, max_row_count, visit);
+  }
   JoinHistory& GetJoinHistory() const { return codes_.GetJoinHistory(); }
 
   // No ID may be present already.
@@ -61,6 +69,9 @@ class BallIndex {
   }
 
  private:
+  friend class IndexImageLoader;
+  friend class IndexImageWriter;
+
   RowTable table_;
   CodeIndex codes_;
   size_t min_queries_per_sphere_;

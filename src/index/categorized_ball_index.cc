@@ -1,6 +1,7 @@
 #include "index/categorized_ball_index.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/probe.h"
 #include "base/scheduling.h"
@@ -8,9 +9,30 @@
 namespace snapknn::index {
 
 CategorizedBallIndex::CategorizedBallIndex(Space space, row_store::RowCache& cache, const IndexTuning& tuning,
-                                           const CategorizedItemIndex& items)
-    : space_(space), cache_(cache), tuning_(tuning), items_(items) {
-  indexes_.emplace_back(space, cache, kernel::GetDefaultFilterKernel(), tuning);
+                                           const CategorizedItemIndex& items, EntryObserver observer)
+    : space_(space), cache_(cache), tuning_(tuning), items_(items), observer_(std::move(observer)) {
+  AddIndexes(1);
+}
+
+void CategorizedBallIndex::AddIndexes(size_t count) {
+  for (uint32_t category = indexes_.size(); category < count; ++category) {
+    BallIndex& index = indexes_.emplace_back(space_, cache_, kernel::GetDefaultFilterKernel(), tuning_);
+    index.GetJoinHistory().RecordQueries(indexes_.front().GetJoinHistory().GetQuerySample());
+    if (!observer_) continue;
+    index.SetObserver([this, category](uint64_t id, ViewSet old_views, ViewSet views, RowChecksum checksum) {
+      if (IsFirstCopy(id, category)) observer_(id, old_views, views, checksum);
+    });
+  }
+}
+
+CategorizedBallIndex::Copies CategorizedBallIndex::GetCopies(uint64_t id) const {
+  const auto entry = copies_.find(id);
+  return entry == copies_.end() ? Copies() : entry->second;
+}
+
+void CategorizedBallIndex::RestoreCopies(uint64_t id, Copies copies) {
+  if (copies.extra_count > 0 && copies_.try_emplace(id, copies).second)
+    extra_copy_count_ += copies.extra_count;
 }
 
 void CategorizedBallIndex::RowCopies::AddRow(uint64_t id, std::span<const float> vector, Tag tag) {
@@ -84,10 +106,7 @@ void CategorizedBallIndex::AppendBalls(std::span<const BallSpan> batches, Parall
   if (std::ranges::all_of(batches, [](const BallSpan& batch) { return batch.filters.empty(); }) ||
       items_.GetCategories().GetSize() == 1)
     return indexes_.front().AppendBalls(batches, runner, is_selective);
-  while (indexes_.size() < items_.GetCategories().GetSize()) {
-    indexes_.emplace_back(space_, cache_, kernel::GetDefaultFilterKernel(), tuning_);
-    indexes_.back().GetJoinHistory().RecordQueries(indexes_.front().GetJoinHistory().GetQuerySample());
-  }
+  AddIndexes(items_.GetCategories().GetSize());
   std::vector<RowCopies> parts(indexes_.size());
   const auto append_parts = [&] {
     runner.RunTasks(parts.size(), [&](size_t category) {
@@ -138,6 +157,29 @@ ErasePass CategorizedBallIndex::RemoveBallsIf(absl::FunctionRef<bool(uint64_t)> 
   });
   RemoveBalls(copied_ids);
   return pass;
+}
+
+void CategorizedBallIndex::ExtractBalls(size_t max_row_count,
+                                        absl::FunctionRef<void(const BallSpan&)> visit) {
+  RowCopies balls;
+  std::vector<float> vector(space_.dimension);
+  const auto add_balls = [&](std::span<const NewEntry> entries) {
+    for (const NewEntry& entry : entries) {
+      if (!IsFirstCopy(entry.id, extracted_category_)) continue;
+      std::memcpy(vector.data(), entry.row_bytes, sizeof(float) * vector.size());
+      balls.AddRow(entry.id, vector, Tag(entry.tag));
+      std::memcpy(&balls.bounds.emplace_back(), entry.row_bytes + sizeof(float) * vector.size(),
+                  sizeof(Neighbor));
+    }
+  };
+  const RowId end_row =
+      indexes_[extracted_category_].ReadEntries(next_extracted_row_, max_row_count, add_balls);
+  if (std::exchange(next_extracted_row_, end_row) == end_row) {
+    extracted_category_ = (extracted_category_ + 1) % indexes_.size();
+    next_extracted_row_ = 0;
+  }
+  visit({balls.ids, balls.vectors, balls.bounds, balls.tags});
+  RemoveBalls(balls.ids);
 }
 
 JoinResult CategorizedBallIndex::MatchItems(ItemSpan items, const JoinOptions& options, size_t thread_bytes,

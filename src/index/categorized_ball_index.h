@@ -15,9 +15,19 @@ namespace snapknn::index {
 // categories of the earlier ones, so an item of several categories hits only one copy.
 class CategorizedBallIndex {
  public:
-  // `items` decides the categories, and must not change during a call.
+  // Describes a ball that has several copies. Any other ball has the default value.
+  struct Copies {
+    uint16_t first_category = 0;
+    uint16_t extra_count = 0;
+  };
+
+  // `items` decides the categories, and must not change during a call. `observer` sees only the first copy of
+  // a ball.
   CategorizedBallIndex(Space space, row_store::RowCache& cache, const IndexTuning& tuning,
-                       const CategorizedItemIndex& items);
+                       const CategorizedItemIndex& items, EntryObserver observer = {});
+  // The observers of the indexes refer to this object.
+  CategorizedBallIndex(const CategorizedBallIndex&) = delete;
+  CategorizedBallIndex& operator=(const CategorizedBallIndex&) = delete;
 
   // These three methods see only the first copy of a ball.
   size_t GetSize() const;
@@ -35,12 +45,17 @@ class CategorizedBallIndex {
   void RemoveBalls(std::span<const uint64_t> ids);
   ErasePass RemoveBallsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ParallelRunner& runner,
                           ErasePass pass = {}, size_t max_count = SIZE_MAX);
+  // Passes the balls of up to `max_row_count` rows to `visit`, and removes them.
+  void ExtractBalls(size_t max_row_count, absl::FunctionRef<void(const BallSpan&)> visit);
 
   // options.limit applies to each copy, and the hits of the categories' indexes go to `handle_hits`.
   JoinResult MatchItems(ItemSpan items, const JoinOptions& options, size_t thread_bytes = SIZE_MAX,
                         const HitHandler& handle_hits = {}) const;
 
  private:
+  friend class IndexImageLoader;
+  friend class IndexImageWriter;
+
   // Owns the columns of a BallSpan or an ItemSpan.
   struct RowCopies {
     void AddRow(uint64_t id, std::span<const float> vector, Tag tag);
@@ -50,11 +65,12 @@ class CategorizedBallIndex {
     std::vector<Neighbor> bounds;
     std::vector<Tag> tags;
   };
-  struct Copies {
-    uint16_t first_category;
-    uint16_t extra_count;
-  };
 
+  // Adds indexes until there are `count`.
+  void AddIndexes(size_t count);
+  Copies GetCopies(uint64_t id) const;
+  // Must precede the insertion of the ball's copies.
+  void RestoreCopies(uint64_t id, Copies copies);
   bool IsFirstCopy(uint64_t id, uint32_t category) const;
   void AddCopies(const BallSpan& batch, size_t row, std::span<RowCopies> parts);
 
@@ -62,9 +78,13 @@ class CategorizedBallIndex {
   row_store::RowCache& cache_;
   IndexTuning tuning_;
   const CategorizedItemIndex& items_;
+  EntryObserver observer_;
   std::deque<BallIndex> indexes_;                 // By category.
   absl::flat_hash_map<uint64_t, Copies> copies_;  // Of the balls that have several.
   size_t extra_copy_count_ = 0;
+  // ExtractBalls continues at this position.
+  uint32_t extracted_category_ = 0;
+  RowId next_extracted_row_ = 0;
 };
 
 }  // namespace snapknn::index

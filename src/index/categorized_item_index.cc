@@ -7,9 +7,17 @@
 
 namespace snapknn::index {
 
-CategorizedItemIndex::CategorizedItemIndex(Space space, row_store::RowCache& cache, const IndexTuning& tuning)
-    : space_(space), cache_(cache), tuning_(tuning), categories_(tuning) {
-  indexes_.emplace_back(space, cache, kernel::GetDefaultFilterKernel(), tuning);
+CategorizedItemIndex::CategorizedItemIndex(Space space, row_store::RowCache& cache, const IndexTuning& tuning,
+                                           EntryObserver observer)
+    : space_(space), cache_(cache), tuning_(tuning), observer_(std::move(observer)), categories_(tuning) {
+  AddIndexes(1);
+}
+
+void CategorizedItemIndex::AddIndexes(size_t count) {
+  while (indexes_.size() < count) {
+    indexes_.emplace_back(space_, cache_, kernel::GetDefaultFilterKernel(), tuning_).SetObserver(observer_);
+    indexes_.back().GetJoinHistory().RecordQueries(indexes_.front().GetJoinHistory().GetQuerySample());
+  }
 }
 
 size_t CategorizedItemIndex::GetSize() const {
@@ -60,10 +68,7 @@ void CategorizedItemIndex::AppendItems(std::span<const NewEntry> items, Parallel
     CountIterationAndYield();
     categories_.CountItem(item.tag);
   }
-  while (indexes_.size() < categories_.GetSize()) {
-    indexes_.emplace_back(space_, cache_, kernel::GetDefaultFilterKernel(), tuning_);
-    indexes_.back().GetJoinHistory().RecordQueries(indexes_.front().GetJoinHistory().GetQuerySample());
-  }
+  AddIndexes(categories_.GetSize());
   std::vector<std::vector<NewEntry>> parts(indexes_.size());
   for (const NewEntry& item : items) {
     CountIterationAndYield();
@@ -97,6 +102,13 @@ ErasePass CategorizedItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> 
   return ContinueErasePass(pass, indexes_.size(), max_count, [&](ErasePass part, size_t count) {
     return indexes_[part.index].RemoveItemsIf(predicate, runner, part, count);
   });
+}
+
+void CategorizedItemIndex::ExtractItems(size_t max_row_count,
+                                        absl::FunctionRef<void(std::span<const NewEntry>)> visit,
+                                        ParallelRunner& runner) {
+  const auto index = std::ranges::find_if(indexes_, &VersionedItemIndex::HasRows);
+  if (index != indexes_.end()) index->ExtractItems(max_row_count, visit, runner);
 }
 
 void CategorizedItemIndex::CommitRound() {

@@ -12,10 +12,12 @@ namespace snapknn::index {
 // also has the items that preceded their category, and every search visits it.
 class CategorizedItemIndex {
  public:
-  CategorizedItemIndex(Space space, row_store::RowCache& cache, const IndexTuning& tuning);
+  CategorizedItemIndex(Space space, row_store::RowCache& cache, const IndexTuning& tuning,
+                       EntryObserver observer = {});
 
   const CategoryMap& GetCategories() const { return categories_; }
   size_t GetSize() const;
+  bool HasRows() const { return std::ranges::any_of(indexes_, &VersionedItemIndex::HasRows); }
   bool ContainsItem(uint64_t id) const { return ContainsVersion(id, ItemVersion::kStaged); }
   bool ContainsVersion(uint64_t id, ItemVersion version) const;
   void VisitEntries(RowTable::EntryVisitor visit) const;
@@ -33,6 +35,8 @@ class CategorizedItemIndex {
   void RemoveItems(std::span<const uint64_t> ids);
   ErasePass RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ParallelRunner& runner,
                           ErasePass pass = {}, size_t max_count = SIZE_MAX);
+  void ExtractItems(size_t max_row_count, absl::FunctionRef<void(std::span<const NewEntry>)> visit,
+                    ParallelRunner& runner);
   void CommitRound();
   void AbortRound();
   void PublishItems(ParallelRunner& runner);
@@ -44,8 +48,13 @@ class CategorizedItemIndex {
                                                      const std::stop_token& stop = {}) const;
 
  private:
+  friend class IndexImageLoader;
+  friend class IndexImageWriter;
+
   using IndexSearch = absl::FunctionRef<SearchResult(const VersionedItemIndex&, std::span<const ItemQuery>)>;
 
+  // Adds indexes until there are `count`.
+  void AddIndexes(size_t count);
   // The largest is first.
   std::vector<uint32_t> ListIndexesBySize() const;
   SearchResult SearchIndexes(std::span<const ItemQuery> queries, IndexSearch search) const;
@@ -53,6 +62,7 @@ class CategorizedItemIndex {
   Space space_;
   row_store::RowCache& cache_;
   IndexTuning tuning_;
+  EntryObserver observer_;
   CategoryMap categories_;
   std::deque<VersionedItemIndex> indexes_;  // By category.
 };

@@ -33,7 +33,13 @@ void CategoryMap::CountItem(TagView labels) {
   if (item_counts_.size() == kMaxCountedLabelCount) item_counts_.clear();
   if (++item_counts_[XXH3_64bits(label.data(), label.size())] < min_item_count_) return;
   CountProbe("category_created");
-  numbers_.emplace(label, GetSize());
+  AddCategory(label);
+}
+
+std::vector<std::string> CategoryMap::ListLabels() const {
+  std::vector<std::string> labels(numbers_.size());
+  for (const auto& [label, number] : numbers_) labels[number - 1] = label;
+  return labels;
 }
 
 uint32_t CategoryMap::FindItemCategory(TagView labels) const {

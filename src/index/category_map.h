@@ -6,6 +6,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/index_tuning.h"
 #include "index/tag.h"
@@ -30,6 +31,9 @@ class CategoryMap {
   size_t GetSize() const { return numbers_.size() + 1; }
   // Counts a new item, which may make its label a category.
   void CountItem(TagView labels);
+  void AddCategory(std::string_view label) { numbers_.emplace(label, GetSize()); }
+  // Returns the labels of the categories from 1 on.
+  std::vector<std::string> ListLabels() const;
 
   // Returns the category of an item that has exactly one label with the prefix, or else 0.
   uint32_t FindItemCategory(TagView labels) const;

@@ -37,6 +37,8 @@ class CellRotation {
   void RotateResidual(const float* point, const float* center, float* residual) const;
 
  private:
+  friend class IndexImageCodec;
+
   CellRotation() = default;
 
   size_t width_ = 0;

@@ -39,6 +39,9 @@ class CellSet {
   // The caller may change anything but the centers.
   std::span<Cell> GetCells() { return cells_; }
   std::span<const Cell> GetCells() const { return cells_; }
+  // AddCells never removes this many leading cells.
+  size_t GetTrainedCellCount() const { return trained_cell_count_; }
+  void SetTrainedCellCount(size_t count) { trained_cell_count_ = count; }
   // Adds `cells`, and removes the empty ones among those that earlier calls have added.
   void AddCells(std::vector<Cell> cells);
 

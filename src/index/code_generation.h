@@ -53,6 +53,8 @@ class CodeGeneration {
   void MarkChangedLeavesUnsorted();
 
  private:
+  friend class IndexImageCodec;
+
   struct DenseSample {
     size_t cell;
     float scale;

@@ -17,6 +17,7 @@ class CodeIndex {
   Space GetSpace() const { return options_.space; }
   // Returns at most two generations, the one with more rows first.
   std::vector<const CodeGeneration*> ListGenerations() const;
+  bool IsRefitting() const { return migration_.has_value(); }
   // Joins record themselves here, although they do not change the index.
   JoinHistory& GetJoinHistory() const { return *history_; }
   // Returns the row-major vectors of some rows, for AxisStatistics. Throws Error(kStorage).
@@ -39,6 +40,8 @@ class CodeIndex {
   void IndexPage(const RowTable& table, size_t upcoming_count, ParallelRunner& runner);
 
  private:
+  friend class IndexImageCodec;
+
   // What decides the next refit of the newest generation.
   struct FitStatistics {
     size_t fitted_row_count = 0;

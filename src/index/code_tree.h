@@ -67,6 +67,7 @@ class CodeTree {
                     std::vector<RowId>& rows) const;
 
  private:
+  friend class IndexImageCodec;
   struct RebuildState;
 
   void AppendRow(TreeNode& leaf, TreeRow row, const uint32_t* codes);

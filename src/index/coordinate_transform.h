@@ -103,6 +103,8 @@ class CoordinateTransform {
   static bool IsOutlier(ToleranceTerms terms) { return terms.constant >= kMaxTolerance; }
 
  private:
+  friend class IndexImageCodec;
+
   static constexpr double kMaxTolerance = 1e300;
   static constexpr double kMaxFloatTolerance = 1e30;
   // Bounds the relative error of everything that is computed in float64, the canonical score included.
@@ -112,6 +114,8 @@ class CoordinateTransform {
     double length;  // It is 0 for kL2, which does not need it.
     DistanceShift shift;
   };
+
+  CoordinateTransform() = default;
 
   // Writes the conditioned components of `vector`.
   ConditionedRow ConditionRow(RowKind kind, const float* vector, double* components) const;

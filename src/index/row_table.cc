@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstring>
+#include <numeric>
 #include <queue>
 
 #include "base/error.h"
@@ -63,6 +64,40 @@ void RowTable::VisitEntries(EntryVisitor visit) const {
     visit_entry(shared_entries_[index].entry);
 }
 
+void RowTable::VisitRowEntries(RowId row, absl::FunctionRef<void(uint64_t, ViewSet)> visit) const {
+  const Entry entry = row_entries_[row];
+  if (entry.views != kSharedRow) {
+    if (entry.views != 0) visit(uint64_t{entry.id}, entry.views);
+    return;
+  }
+  for (const View view : {kCurrentView, kPublishedView}) {
+    for (const uint64_t id : GetSharedRow(row).ids[view]) {
+      CountIterationAndYield();
+      const ViewSet views = GetEntry(FindEntry(id, GetViewBit(view)).value()).views;
+      if (view == kCurrentView || !HasView(views, kCurrentView)) visit(id, views);
+    }
+  }
+}
+
+RowId RowTable::ReadEntries(RowId first_row, size_t max_row_count,
+                            absl::FunctionRef<void(std::span<const NewEntry>)> visit) const {
+  std::vector<RowId> rows;
+  RowId row = first_row;
+  for (; row < row_entries_.GetSize() && rows.size() < max_row_count; ++row) {
+    if (IsLive(row)) rows.push_back(row);
+  }
+  std::vector<std::byte> contents(rows.size() * store_.GetRowBytes());
+  store_.ReadRows(rows, contents);
+  std::vector<NewEntry> entries;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    VisitRowEntries(rows[index], [&](uint64_t id, ViewSet views) {
+      entries.push_back({id, &contents[index * store_.GetRowBytes()], views, GetTag(rows[index])});
+    });
+  }
+  visit(entries);
+  return row;
+}
+
 void RowTable::VisitRowsByMinId(absl::FunctionRef<bool(RowId, RowId, uint64_t)> visit) const {
   std::vector<std::pair<uint64_t, RowId>> ranges;
   for (size_t range = 0; range < min_ids_.size(); ++range)
@@ -84,6 +119,30 @@ void RowTable::AddEntries(std::span<const NewEntry> entries, ParallelRunner& run
     AddEntryBatch(entries.subspan(first, std::min(batch_size, entries.size() - first)), runner);
 }
 
+void RowTable::ReserveIds(size_t count) {
+  for (size_t stripe = 0; stripe < kStripeCount; ++stripe)
+    id_table_.GetStripeAt(stripe).FitCapacity(count / kStripeCount, GetIdGetter());
+}
+
+std::vector<RowId> RowTable::AddRows(std::span<const NewEntry> entries, ParallelRunner& runner) {
+  std::vector<uint32_t> indices(entries.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  return AddUnsharedEntries(entries, indices, runner);
+}
+
+void RowTable::AddEntryToRow(const NewEntry& entry, RowId row) {
+  ParallelRunner runner;
+  if (!AddSharedEntry(entry, HashContents(entry), row)) AddRows({&entry, 1}, runner);
+}
+
+void RowTable::EraseEntries(std::span<const NewEntry> entries) {
+  for (const NewEntry& entry : entries) {
+    CountIterationAndYield();
+    SetViews(FindEntry(entry.id, entry.views).value(), 0);
+  }
+  RecomputeMinIds();
+}
+
 void RowTable::VisitUnindexedRows(absl::FunctionRef<void(RowId)> visit) const {
   for (RowId word = 0; word < unindexed_rows_.size(); ++word) {
     for (uint64_t bits = unindexed_rows_[word]; bits != 0; bits &= bits - 1)
@@ -103,6 +162,10 @@ void RowTable::SetRowTag(RowId row, TagView tag, bool is_indexed) {
   unindexed_rows_[row / 64] ^= uint64_t{1} << row % 64;
 }
 
+uint64_t RowTable::HashContents(const NewEntry& entry) const {
+  return XXH3_64bits(entry.row_bytes, store_.GetRowBytes()) ^ entry.tag.GetHash();
+}
+
 RowChecksum RowTable::ComputeChecksum(const NewEntry& entry) const {
   const std::byte* row_bytes = entry.row_bytes;
   if (!has_bounds_) return ComputeVectorChecksum({row_bytes, store_.GetRowBytes()}) ^ entry.tag.GetChecksum();
@@ -118,8 +181,7 @@ void RowTable::AddEntryBatch(std::span<const NewEntry> entries, ParallelRunner& 
   std::vector<uint8_t> have_shared_row(entries.size());
   runner.VisitRanges(entries.size(), kTaskEntryCount, [&](size_t first, size_t end) {
     for (size_t index = first; index < end; ++index) {
-      hashes[index] =
-          XXH3_64bits(entries[index].row_bytes, store_.GetRowBytes()) ^ entries[index].tag.GetHash();
+      hashes[index] = HashContents(entries[index]);
       have_shared_row[index] = GetSharedRows(hashes[index]).contains(hashes[index]);
     }
   });
@@ -166,21 +228,23 @@ std::vector<RowId> RowTable::AddUnsharedEntries(std::span<const NewEntry> entrie
   SNAPKNN_CHECK(store_.GetRowIdLimit() <= kFirstSharedEntry);
   row_entries_.GrowToSize(store_.GetRowIdLimit());
   min_ids_.resize((row_entries_.GetSize() + kRangeRowCount - 1) / kRangeRowCount, UINT64_MAX);
+  if (tracker_ != nullptr) tracker_->SetRowIdLimit(row_entries_.GetSize());
+  runner.VisitRanges(rows.size(), kTaskEntryCount, [&](size_t first, size_t end) {
+    for (size_t position = first; position < end; ++position) {
+      const NewEntry& entry = entries[indices[position]];
+      row_entries_[rows[position]] = {entry.id, 0, ComputeChecksum(entry)};
+    }
+  });
 
   // Each task inserts into adjacent stripes of the ID table.
   std::vector<std::vector<RowId>> tasks(std::min(kStripeCount, rows.size() / kTaskEntryCount + 1));
   for (size_t position = 0; position < rows.size(); ++position) {
     CountIterationAndYield();
     const NewEntry& entry = entries[indices[position]];
-    row_entries_[rows[position]] = {entry.id, 0};
     SetRowTag(rows[position], entry.tag, entry.is_indexed);
     SetViews(rows[position], entry.views);
     tasks[id_table_.GetStripeIndex(entry.id) * tasks.size() / kStripeCount].push_back(rows[position]);
   }
-  runner.VisitRanges(rows.size(), kTaskEntryCount, [&](size_t first, size_t end) {
-    for (size_t position = first; position < end; ++position)
-      row_entries_[rows[position]].checksum = ComputeChecksum(entries[indices[position]]);
-  });
   runner.RunTasks(tasks.size(), [&](size_t task) {
     const std::vector<RowId>& task_rows = tasks[task];
     for (size_t position = 0; position < task_rows.size(); ++position) {
@@ -204,6 +268,8 @@ bool RowTable::AddSharedEntry(const NewEntry& entry, uint64_t hash, RowId candid
     shared_row = shared_rows.emplace(hash, SharedRow{row}).first;
     id_table_.GetStripe(first_entry.id).EraseValue(first_entry.id, row);
     id_count_ -= HasView(first_entry.views, kCurrentView) ? 1 : 0;
+    if (observer_)
+      observer_(uint64_t{first_entry.id}, first_entry.views, 0, RowChecksum{first_entry.checksum});
     CreateSharedEntry(shared_row->second, first_entry);
   }
   CreateSharedEntry(shared_row->second, {entry.id, entry.views, ComputeChecksum(entry)});
@@ -247,12 +313,15 @@ void RowTable::EraseEntry(EntryIndex index) {
   row_entries_[row].views = 0;
   SetRowTag(row, {}, /*is_indexed=*/true);
   store_.FreeRow(row);
+  if (tracker_ != nullptr) tracker_->MarkFreed(row);
 }
 
 void RowTable::StoreViews(EntryIndex index, ViewSet views) {
   const uint64_t id = GetEntry(index).id;
   const ViewSet old_views = std::exchange(GetEntry(index).views, views);
   const RowId row = GetRow(index);
+  if (observer_) observer_(id, old_views, views, RowChecksum{GetEntry(index).checksum});
+  if (tracker_ != nullptr) tracker_->MarkUnsaved(row);
   uint64_t& min_id = min_ids_[row / kRangeRowCount];
   min_id = std::min(min_id, id);
   if (index < kFirstSharedEntry) return;

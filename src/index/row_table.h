@@ -4,7 +4,10 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+
 #include "index/label_postings.h"
+#include "index/row_change_tracker.h"
 #include "index/row_checksum.h"
 #include "index/tag.h"
 #include "row_store/id_table.h"
@@ -48,6 +51,9 @@ struct ErasePass {
 ErasePass ContinueErasePass(ErasePass pass, size_t index_count, size_t max_count,
                             absl::FunctionRef<ErasePass(ErasePass, size_t)> erase);
 
+// Receives each change of an entry's views. Calls may run concurrently.
+using EntryObserver = std::function<void(uint64_t id, ViewSet old_views, ViewSet new_views, RowChecksum)>;
+
 // An entry is one version of an ID. Entries with identical bytes and tags usually share one row, so that a
 // join scores it once. Const methods may run concurrently.
 class RowTable {
@@ -59,6 +65,10 @@ class RowTable {
       : store_(cache, row_bytes, options), has_bounds_(has_bounds) {}
 
   const row_store::RowStore& GetStore() const { return store_; }
+  // The table must be empty.
+  void SetObserver(EntryObserver observer) { observer_ = std::move(observer); }
+  // `tracker` may be null.
+  void SetChangeTracker(RowChangeTracker* tracker) { tracker_ = tracker; }
 
   // These two methods refer to the current view.
   size_t GetIdCount() const { return id_count_; }
@@ -96,6 +106,16 @@ class RowTable {
   // Calls `visit` for each entry, in no particular order.
   using EntryVisitor = absl::FunctionRef<void(uint64_t id, ViewSet views, RowChecksum checksum)>;
   void VisitEntries(EntryVisitor visit) const;
+  bool HasStagedEntries() const { return !staged_entries_.empty(); }
+  // A shared row does not know the entries that the open round has removed.
+  bool CanVisitRowEntries(RowId row) const {
+    return !HasStagedEntries() || row_entries_[row].views != kSharedRow;
+  }
+  void VisitRowEntries(RowId row, absl::FunctionRef<void(uint64_t id, ViewSet views)> visit) const;
+  // Calls `visit` once, with the entries of the first live rows from `first_row` on, and returns the row
+  // after those. No entry may be staged. Throws Error(kStorage).
+  RowId ReadEntries(RowId first_row, size_t max_row_count,
+                    absl::FunctionRef<void(std::span<const NewEntry>)> visit) const;
 
   // Calls visit(first_row, end_row, min_id) for ranges that cover all rows, until it returns false. No ID in
   // a searchable view of a range is below its `min_id`, and the ranges ascend by that value.
@@ -107,6 +127,12 @@ class RowTable {
   }
   // Throws Error(kStorage).
   void AddEntries(std::span<const NewEntry> entries, ParallelRunner& runner);
+  // These three methods restore a table whose shared rows are known. AddRows gives each entry its own row.
+  void ReserveIds(size_t count);
+  std::vector<RowId> AddRows(std::span<const NewEntry> entries, ParallelRunner& runner);
+  void AddEntryToRow(const NewEntry& entry, RowId row);
+  // Erases the entries that have these IDs and views.
+  void EraseEntries(std::span<const NewEntry> entries);
   // Removes the current entries of the IDs from `views`. Ignores IDs that are not in the current view.
   void RemoveIds(std::span<const uint64_t> ids, ViewSet views);
   // Continues `pass` for about the time that `max_count` erasures take, and returns its new position. A whole
@@ -182,6 +208,7 @@ class RowTable {
   RecentRow& GetRecentRow(uint64_t hash) { return recent_rows_[hash >> 32 & (recent_rows_.size() - 1)]; }
   std::optional<EntryIndex> FindEntry(uint64_t id, ViewSet views) const;
 
+  uint64_t HashContents(const NewEntry& entry) const;
   RowChecksum ComputeChecksum(const NewEntry& entry) const;
   bool IsUnindexed(RowId row) const {
     return row / 64 < unindexed_rows_.size() && (unindexed_rows_[row / 64] >> row % 64 & 1) != 0;
@@ -208,6 +235,8 @@ class RowTable {
 
   row_store::RowStore store_;
   bool has_bounds_;
+  EntryObserver observer_;
+  RowChangeTracker* tracker_ = nullptr;
   row_store::StripedIdTable<kStripeCount> id_table_;
   size_t id_count_ = 0;
   row_store::PagedVector<Entry> row_entries_;  // The index is the RowId.

@@ -70,6 +70,17 @@ ErasePass VersionedItemIndex::RemoveItemsIf(absl::FunctionRef<bool(uint64_t)> pr
   return pass;
 }
 
+void VersionedItemIndex::ExtractItems(size_t max_row_count,
+                                      absl::FunctionRef<void(std::span<const NewEntry>)> visit,
+                                      ParallelRunner& runner) {
+  const RowId end_row = table_.ReadEntries(next_extracted_row_, max_row_count, [&](auto entries) {
+    visit(entries);
+    table_.EraseEntries(entries);
+  });
+  next_extracted_row_ = end_row == next_extracted_row_ ? 0 : end_row;
+  codes_.ApplyChanges(table_, runner);
+}
+
 SearchResult VersionedItemIndex::SearchCurrent(std::span<const ItemQuery> queries, ParallelRunner& runner,
                                                const std::stop_token& stop) const {
   GetJoinHistory().RecordQueries(queries.size(), [&](size_t query) { return queries[query].vector; });

@@ -31,6 +31,11 @@ class VersionedItemIndex {
       : table_(cache, GetStoredRowBytes(space, RowKind::kItem), {.erases_freed_rows = false}),
         codes_(space, RowKind::kItem, kernel, tuning) {}
 
+  // The index must be empty.
+  void SetObserver(EntryObserver observer) { table_.SetObserver(std::move(observer)); }
+  // Also counts the versions that only the published snapshot has.
+  bool HasRows() const { return table_.GetStore().GetRowCount() > 0; }
+
   // These three methods refer to the current state, which includes the open round's changes.
   size_t GetSize() const { return table_.GetIdCount(); }
   bool ContainsItem(uint64_t id) const { return table_.FindRow(id).has_value(); }
@@ -73,6 +78,10 @@ class VersionedItemIndex {
   // Removes all versions of the matching IDs at once. See RowTable::EraseIdsIf.
   ErasePass RemoveItemsIf(absl::FunctionRef<bool(uint64_t id)> predicate, ParallelRunner& runner,
                           ErasePass pass = {}, size_t max_count = SIZE_MAX);
+  // Passes the versions of up to `max_row_count` rows to `visit`, and removes them. No item may be
+  // staged.
+  void ExtractItems(size_t max_row_count, absl::FunctionRef<void(std::span<const NewEntry>)> visit,
+                    ParallelRunner& runner);
 
   // Searches the current state. After a stop, the hits are incomplete.
   SearchResult SearchCurrent(std::span<const ItemQuery> queries, ParallelRunner& runner,
@@ -88,8 +97,12 @@ class VersionedItemIndex {
                                                      const std::stop_token& stop = {}) const;
 
  private:
+  friend class IndexImageLoader;
+  friend class IndexImageWriter;
+
   RowTable table_;
   CodeIndex codes_;
+  RowId next_extracted_row_ = 0;
 };
 
 }  // namespace snapknn::index

@@ -117,6 +117,7 @@ class StripedIdTable {
   }
 
   static size_t GetStripeIndex(uint64_t id) { return (IdTable::ComputeHash(id) >> 8) % kStripeCount; }
+  IdTable& GetStripeAt(size_t index) { return stripes_[index]; }
   IdTable& GetStripe(uint64_t id) { return stripes_[GetStripeIndex(id)]; }
   const IdTable& GetStripe(uint64_t id) const { return stripes_[GetStripeIndex(id)]; }
   void PrefetchId(uint64_t id) const { GetStripe(id).PrefetchId(id); }

@@ -112,10 +112,12 @@ void MatchAndSendHits(StepContext& context, const RegionPartitions& region, cons
   const auto send_hits = [&](std::span<const index::Hit> hits) {
     SendHits(context, region, hits, options, hit_quota);
   };
-  send_hits(context
-                .CountPairs(region.GetBalls().MatchItems(ViewItems(items), options, context.GetTaskBytes(),
-                                                         send_hits))
-                .hits);
+  for (const PartitionIndexes& indexes : region.GetIndexes()) {
+    const index::CategorizedBallIndex& balls = indexes.GetBalls();
+    send_hits(
+        context.CountPairs(balls.MatchItems(ViewItems(items), options, context.GetTaskBytes(), send_hits))
+            .hits);
+  }
 }
 
 template <typename Attribute>
@@ -227,19 +229,17 @@ void GroupMember::CompletePartitions(const pb::StepRequest::TransferPartitions::
   const Role role = request.is_move() ? Role::kIncoming : Role::kOwner;
   std::optional<Error> error;
   for (auto& [key, region] : regions_) {
-    std::vector<RowDigest> digests;
     std::vector<uint32_t> mismatched_shards;
     for (const uint32_t shard : request.completed_shards()) {
       if (!region.IsMissing(shard, role)) continue;
-      if (digests.empty()) digests = region.ComputeDigests();
+      const RowDigest digest = region.GetDigest(shard);
       const RowDigest expected = expected_digests[{key.region, shard}];
-      if (digests[shard] == expected) {
+      if (digest == expected) {
         region.MarkComplete(shard);
         continue;
       }
       mismatched_shards.push_back(shard);
-      error =
-          ReportMismatch(fmt::format("region {} of shard {}", key.region, shard), digests[shard], expected);
+      error = ReportMismatch(fmt::format("region {} of shard {}", key.region, shard), digest, expected);
     }
     std::ranges::sort(mismatched_shards);
     if (!mismatched_shards.empty()) region.ClearPartitions(mismatched_shards, runner);
@@ -285,7 +285,7 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
                                                  index::ItemVersion::kStaged, batch.GetTag(row)));
       }
     }
-    region.GetItems().AppendItems(entries, context.runner);
+    region.AppendItems(entries, context.runner);
     region.GetItems().IndexItems(context.runner);
   }
   // Each item was then sent only to its owner, and no hot item to a group.
@@ -296,8 +296,10 @@ void GroupMember::MatchItems(StepContext& context, std::span<const uint64_t> rem
   for (auto& [key, region] : regions_) {
     // Each hit becomes an entry in a delta, so the hits get the delta quota too.
     const uint64_t quota_bytes = context.policy.delta_quota_bytes;
+    uint64_t ball_count = 0;
+    for (const PartitionIndexes& indexes : region.GetIndexes()) ball_count += indexes.GetBalls().GetSize();
     std::atomic<int64_t> hit_quota =
-        quota_bytes == 0 ? INT64_MAX : quota_bytes * region.GetBalls().GetSize() / sizeof(Neighbor);
+        quota_bytes == 0 ? INT64_MAX : quota_bytes * ball_count / sizeof(Neighbor);
     // A user with this many hits gets a smaller ball anyway.
     MatchAndSendHits(context, region, new_items[key],
                      context.GetJoinOptions(context.policy.GetMaxLength() + 1), hit_quota);
@@ -352,15 +354,21 @@ void GroupMember::AnswerQueryPage(StepContext& context, std::span<const RowBatch
   }
   for (const auto& [target, search] : searches) {
     const RegionPartitions& region = regions_.at({target.plan, target.region});
-    const index::CategorizedItemIndex& items = region.GetItems();
     for (size_t first = 0, count = 0; first < search.queries.size(); first += count) {
       count = context.CountSearchableQueries(std::span(search.queries).subspan(first));
-      index::SearchResult result = context.CountPairs(
-          items.SearchCurrent(std::span(search.queries).subspan(first, count), context.runner, context.stop));
-      SendSearchHits(context, region, std::span(search.user_ids).subspan(first, count),
-                     std::move(result.hits), target.limit);
+      // Each index answers like another member of the group.
+      for (const PartitionIndexes& indexes : region.GetIndexes()) {
+        index::SearchResult result = context.CountPairs(indexes.GetItems().SearchCurrent(
+            std::span(search.queries).subspan(first, count), context.runner, context.stop));
+        SendSearchHits(context, region, std::span(search.user_ids).subspan(first, count),
+                       std::move(result.hits), target.limit);
+      }
     }
   }
+}
+
+RowDigest GroupMember::GetDigest(uint64_t plan, uint32_t region, uint32_t shard) const {
+  return regions_.at({plan, region}).GetDigest(shard);
 }
 
 uint64_t GroupMember::CountBallsAfter(const PartitionChanges& changes) const {
@@ -368,7 +376,7 @@ uint64_t GroupMember::CountBallsAfter(const PartitionChanges& changes) const {
   for (const auto& [key, region] : regions_) {
     ball_count += region.CountOwnedBalls();
     for (const uint64_t id : changes.removed_ball_ids)
-      ball_count -= region.IsOwned(id) && region.GetBalls().ContainsBall(id);
+      ball_count -= region.IsOwned(id) && region.ContainsBall(id);
   }
   for (const BatchPage<Balls>& page : changes.new_balls) {
     for (const RowBatch<Neighbor>& balls : page.ReadBatches()) {
@@ -381,9 +389,11 @@ uint64_t GroupMember::CountBallsAfter(const PartitionChanges& changes) const {
 
 uint64_t GroupMember::GetLabelBytes() const {
   uint64_t byte_count = hot_items_.GetLabelPostings().GetBytes();
-  for (const auto& [key, region] : regions_)
-    byte_count += region.GetItems().GetLabelBytes() +
-                  region.GetBalls().GetExtraCopyCount() * partition::GetIndexRowBytes(space_);
+  for (const auto& [key, region] : regions_) {
+    for (const PartitionIndexes& indexes : region.GetIndexes())
+      byte_count += indexes.GetItems().GetLabelBytes() +
+                    indexes.GetBalls().GetExtraCopyCount() * partition::GetIndexRowBytes(space_);
+  }
   return byte_count;
 }
 
@@ -396,14 +406,14 @@ uint64_t GroupMember::EstimateOwnedItems() const {
 void GroupMember::CommitRound(PartitionChanges changes, bool publishes, ParallelRunner& runner) {
   hot_items_.CommitRound();
   for (auto& [key, region] : regions_) {
-    region.GetItems().CommitRound();
+    region.CommitRound();
     region.RemoveBalls(changes.removed_ball_ids);
   }
   for (BatchPage<ResidentItems>& page : changes.incoming_items) {
     for (const auto& [key, batches] : GroupByRegion(page.TakeBatches())) {
-      index::CategorizedItemIndex& items = regions_.at(key).GetItems();
-      AppendMissingItems(items, batches, runner);
-      items.IndexItems(runner);
+      RegionPartitions& region = regions_.at(key);
+      AppendMissingItems(region, batches, runner);
+      region.GetItems().IndexItems(runner);
     }
   }
   for (BatchPage<Balls>& page : changes.new_balls) {
@@ -415,14 +425,14 @@ void GroupMember::CommitRound(PartitionChanges changes, bool publishes, Parallel
   }
   if (publishes) hot_items_.PublishItems(runner);
   for (auto& [key, region] : regions_) {
-    if (publishes) region.GetItems().PublishItems(runner);
+    if (publishes) region.PublishItems(runner);
     region.IndexBalls(runner);
   }
 }
 
 void GroupMember::AbortRound() {
   hot_items_.AbortRound();
-  for (auto& [key, region] : regions_) region.GetItems().AbortRound();
+  for (auto& [key, region] : regions_) region.AbortRound();
 }
 
 pb::SearchItemsReply GroupMember::SearchPublishedItems(const pb::SearchItemsRequest& request,
@@ -461,7 +471,8 @@ pb::SearchItemsReply GroupMember::SearchPublishedItems(const pb::SearchItemsRequ
     }
   };
   for (const auto& [key, region] : regions_) {
-    if (region.HasOwnedPartition()) search_items(region.GetItems());
+    if (!region.HasOwnedPartition()) continue;
+    for (const PartitionIndexes& indexes : region.GetIndexes()) search_items(indexes.GetItems());
   }
   if (includes_hot_items) search_items(hot_items_);
 

@@ -49,6 +49,9 @@ class GroupMember {
   void MatchItems(StepContext& context, std::span<const uint64_t> removed_ids, const ItemRows& new_hot_items,
                   const pb::JoinMode& mode);
   void AnswerQueries(StepContext& context) const;
+  // Takes constant time. The node must have a role in the region. From the match step on, the digest includes
+  // the open round's items.
+  RowDigest GetDigest(uint64_t plan, uint32_t region, uint32_t shard) const;
   uint64_t CountBallsAfter(const PartitionChanges& changes) const;
   uint64_t EstimateOwnedItems() const;
   // Returns the memory of the labels' postings, and of the further copies of balls in categories.

@@ -41,44 +41,94 @@ size_t AppendMissingItems(ItemIndex& items, std::span<const RowBatch<index::Item
 
 template size_t AppendMissingItems(index::VersionedItemIndex&, std::span<const RowBatch<index::ItemVersion>>,
                                    ParallelRunner&);
-template size_t AppendMissingItems(index::CategorizedItemIndex&,
-                                   std::span<const RowBatch<index::ItemVersion>>, ParallelRunner&);
+template size_t AppendMissingItems(RegionPartitions&, std::span<const RowBatch<index::ItemVersion>>,
+                                   ParallelRunner&);
 
 void RegionPartitions::SetRoles(std::span<const Role> roles) {
   std::vector<bool> has_outdated_balls(partitions_.size());
   for (uint32_t shard = 0; shard < partitions_.size(); ++shard) {
-    auto& [role, content, ball_count] = partitions_[shard];
-    role = roles[shard];
+    auto& [role, content] = partitions_[shard];
+    if (std::exchange(role, roles[shard]) != roles[shard]) StopImage();
     const bool is_current = content == Content::kPartial || content == Content::kComplete;
     if (role == Role::kNone && is_current) {
       content = Content::kStale;
-      item_pass_ = ball_pass_ = {};
+      for (const auto& indexes : indexes_) indexes->RestartDrop();
     } else if (role != Role::kNone && !is_current) {
       content = Content::kPartial;
-      has_outdated_balls[shard] = ball_count > 0;
+      has_outdated_balls[shard] = CountBalls(shard) > 0;
     }
   }
   if (std::ranges::count(has_outdated_balls, true) == 0) return;
   CountProbe("stale_partition_reloaded");
   ParallelRunner runner;
-  RemoveBallsIf([&](uint32_t shard) -> bool { return has_outdated_balls[shard]; }, {}, SIZE_MAX, runner);
+  for (const auto& indexes : indexes_)
+    indexes->RemoveBallsIf([&](uint32_t shard) -> bool { return has_outdated_balls[shard]; }, runner);
 }
 
-std::vector<RowDigest> RegionPartitions::ComputeDigests() const {
-  std::vector<RowDigest> digests(partitions_.size());
-  items_.VisitEntries([&](uint64_t id, index::ViewSet views, index::RowChecksum checksum) {
-    digests[GetShard(id)].AddItem(id, views, checksum);
-  });
-  balls_.VisitEntries([&](uint64_t id, index::ViewSet, index::RowChecksum checksum) {
-    digests[GetShard(id)].AddBall(id, checksum);
-  });
-  return digests;
+RowDigest RegionPartitions::GetDigest(uint32_t shard) const {
+  RowDigest digest;
+  for (const auto& indexes : indexes_) {
+    digest.row_count += indexes->GetDigest(shard).row_count;
+    digest.checksum += indexes->GetDigest(shard).checksum;
+  }
+  return digest;
 }
 
 void RegionPartitions::ClearPartitions(std::span<const uint32_t> shards, ParallelRunner& runner) {
   const auto is_cleared = [&](uint32_t shard) { return std::ranges::binary_search(shards, shard); };
-  RemoveBallsIf(is_cleared, {}, SIZE_MAX, runner);
-  items_.RemoveItemsIf([&](uint64_t id) { return is_cleared(GetShard(id)); }, runner);
+  for (const auto& indexes : indexes_) {
+    if (std::ranges::all_of(shards, [&](uint32_t shard) { return indexes->GetDigest(shard) == RowDigest(); }))
+      continue;
+    indexes->RemoveBallsIf(is_cleared, runner);
+    indexes->RemoveItemsIf(is_cleared, runner);
+  }
+}
+
+void RegionPartitions::AdoptPartitions(RegionPartitions source, std::span<const uint32_t> shards,
+                                       ParallelRunner& runner) {
+  StopImage();
+  ClearPartitions(shards, runner);
+  for (const uint32_t shard : shards) MarkComplete(shard);
+  std::erase_if(indexes_, [](const auto& indexes) { return indexes->IsEmpty(); });
+  // The largest indexes are the first, so that the fewest rows move. The pages of a transfer may have left
+  // unindexed rows in the former ones.
+  const bool is_largest = indexes_.empty() || source.CountRows() > indexes_.front()->CountRows();
+  if (is_largest && !indexes_.empty()) InsertPage({}, {}, 0, runner);
+  indexes_.insert(is_largest ? indexes_.begin() : indexes_.end(), std::move(source.indexes_.front()));
+}
+
+void RegionPartitions::MergeRows(size_t max_count, ParallelRunner& runner) {
+  indexes_.back()->MoveRows(*indexes_.front(), max_count, runner);
+  if (!indexes_.back()->IsEmpty()) return;
+  CountProbe("adopted_index_merged");
+  indexes_.pop_back();
+}
+
+void RegionPartitions::StartImage(size_t section_bytes) {
+  StopImage();
+  image_writer_ = std::make_unique<index::IndexImageWriter>(GetItems(), GetBalls(), section_bytes);
+}
+
+bool RegionPartitions::ContainsVersion(uint64_t id, index::ItemVersion version) const {
+  return std::ranges::any_of(
+      indexes_, [&](const auto& indexes) { return indexes->GetItems().ContainsVersion(id, version); });
+}
+
+bool RegionPartitions::ContainsBall(uint64_t id) const {
+  return std::ranges::any_of(indexes_,
+                             [&](const auto& indexes) { return indexes->GetBalls().ContainsBall(id); });
+}
+
+size_t RegionPartitions::CountRows() const {
+  size_t count = 0;
+  for (const auto& indexes : indexes_) count += indexes->CountRows();
+  return count;
+}
+
+uint64_t RegionPartitions::CountBalls(uint32_t shard) const {
+  uint64_t count = 0;
+  for (const auto& indexes : indexes_) count += indexes->CountBalls(shard);
+  return count;
 }
 
 bool RegionPartitions::HasOwnedPartition() const {
@@ -95,15 +145,17 @@ bool RegionPartitions::HasStaleRows() const {
 
 uint64_t RegionPartitions::CountOwnedBalls() const {
   uint64_t count = 0;
-  for (const Partition& partition : partitions_)
-    count += partition.role == Role::kOwner ? partition.ball_count : 0;
+  for (uint32_t shard = 0; shard < partitions_.size(); ++shard)
+    count += partitions_[shard].role == Role::kOwner ? CountBalls(shard) : 0;
   return count;
 }
 
 uint64_t RegionPartitions::EstimateOwnedItems() const {
   const size_t loaded_count =
       partitions_.size() - std::ranges::count(partitions_, Content::kEmpty, &Partition::content);
-  return items_.GetSize() * std::ranges::count(partitions_, Role::kOwner, &Partition::role) /
+  size_t item_count = 0;
+  for (const auto& indexes : indexes_) item_count += indexes->GetItems().GetSize();
+  return item_count * std::ranges::count(partitions_, Role::kOwner, &Partition::role) /
          std::max<size_t>(loaded_count, 1);
 }
 
@@ -111,45 +163,53 @@ void RegionPartitions::RemoveItems(std::span<const uint64_t> ids) {
   std::vector<uint64_t> possible_ids;
   std::ranges::copy_if(ids, std::back_inserter(possible_ids),
                        [&](uint64_t id) { return GetPartition(id).content != Content::kEmpty; });
-  items_.RemoveItems(possible_ids);
+  for (const auto& indexes : indexes_) indexes->GetItems().RemoveItems(possible_ids);
 }
 
 void RegionPartitions::RemoveBalls(std::span<const uint64_t> ids) {
-  std::vector<uint64_t> present_ids;
-  for (const uint64_t id : ids) {
-    CountIterationAndYield();
-    if (GetPartition(id).ball_count == 0 || !balls_.ContainsBall(id)) continue;
-    --partitions_[GetShard(id)].ball_count;
-    present_ids.push_back(id);
+  for (const auto& indexes : indexes_) {
+    std::vector<uint64_t> present_ids;
+    for (const uint64_t id : ids) {
+      CountIterationAndYield();
+      if (indexes->CountBalls(GetShard(id)) > 0 && indexes->GetBalls().ContainsBall(id))
+        present_ids.push_back(id);
+    }
+    indexes->GetBalls().RemoveBalls(present_ids);
   }
-  balls_.RemoveBalls(present_ids);
 }
 
-void RegionPartitions::AppendBalls(std::span<const index::BallSpan> batches, ParallelRunner& runner) {
-  for (const index::BallSpan& batch : batches) {
-    for (const uint64_t id : batch.ids) ++partitions_[GetShard(id)].ball_count;
-  }
-  balls_.AppendBalls(batches, runner);
+void RegionPartitions::CommitRound() {
+  for (const auto& indexes : indexes_) indexes->GetItems().CommitRound();
+}
+
+void RegionPartitions::AbortRound() {
+  for (const auto& indexes : indexes_) indexes->GetItems().AbortRound();
+}
+
+void RegionPartitions::PublishItems(ParallelRunner& runner) {
+  for (const auto& indexes : indexes_) indexes->GetItems().PublishItems(runner);
 }
 
 void RegionPartitions::IndexBalls(ParallelRunner& runner) {
   // The balls of an initial join are fitted before any item is matched.
-  if (balls_.GetSize() > 0 && balls_.NeedsQueries()) balls_.RecordQueries(items_.SampleVectors());
-  balls_.IndexBalls(runner);
+  if (GetBalls().GetSize() > 0 && GetBalls().NeedsQueries())
+    GetBalls().RecordQueries(GetItems().SampleVectors());
+  GetBalls().IndexBalls(runner);
 }
 
 void RegionPartitions::InsertPage(std::span<const RowBatch<index::ItemVersion>> items,
-                                  std::span<const RowBatch<Neighbor>> balls, double upcoming_ratio,
-                                  ParallelRunner& runner) {
+                                  std::span<const RowBatch<Neighbor>> balls,
+                                  std::optional<double> upcoming_ratio, ParallelRunner& runner) {
   // Each index is fitted before its first join, and the rows of the other resemble its queries.
-  for (const auto& batch : items) balls_.RecordQueries(batch.vectors);
-  for (const auto& batch : balls) items_.RecordQueries(batch.vectors);
+  for (const auto& batch : items) GetBalls().RecordQueries(batch.vectors);
+  for (const auto& batch : balls) GetItems().RecordQueries(batch.vectors);
   const auto insert_items = [&] {
-    items_.IndexPage(upcoming_ratio * AppendMissingItems(items_, items, runner), runner);
+    const size_t item_count = AppendMissingItems(*this, items, runner);
+    if (upcoming_ratio) GetItems().IndexPage(*upcoming_ratio * item_count, runner);
   };
   const auto insert_balls = [&] {
     const auto missing_rows = FindMissingRows(
-        balls, runner, [&](const auto& batch, uint32_t row) { return balls_.ContainsBall(batch.ids[row]); });
+        balls, runner, [&](const auto& batch, uint32_t row) { return ContainsBall(batch.ids[row]); });
     std::vector<BallRows> copies(balls.size());
     std::vector<index::BallSpan> batches;
     size_t ball_count = 0;
@@ -160,7 +220,7 @@ void RegionPartitions::InsertPage(std::span<const RowBatch<index::ItemVersion>> 
       ball_count += missing_rows[index].size();
     }
     AppendBalls(batches, runner);
-    balls_.IndexPage(upcoming_ratio * ball_count, runner);
+    if (upcoming_ratio) GetBalls().IndexPage(*upcoming_ratio * ball_count, runner);
   };
   // A ball with a filter reads the labels of the items.
   if (std::ranges::any_of(balls, [](const auto& batch) { return !batch.tags.empty(); })) {
@@ -171,26 +231,11 @@ void RegionPartitions::InsertPage(std::span<const RowBatch<index::ItemVersion>> 
   runner.RunTasks(2, [&](size_t task) { task == 0 ? insert_items() : insert_balls(); });
 }
 
-index::ErasePass RegionPartitions::RemoveBallsIf(absl::FunctionRef<bool(uint32_t)> predicate,
-                                                 index::ErasePass pass, size_t max_count,
-                                                 ParallelRunner& runner) {
-  const auto take_ball = [&](uint64_t id) {
-    const uint32_t shard = GetShard(id);
-    const bool is_removed = predicate(shard);
-    partitions_[shard].ball_count -= is_removed ? 1 : 0;
-    return is_removed;
-  };
-  return balls_.RemoveBallsIf(take_ball, runner, pass, max_count);
-}
-
 void RegionPartitions::DropStaleRows(size_t max_count, ParallelRunner& runner) {
   const auto is_stale = [&](uint32_t shard) { return partitions_[shard].content == Content::kStale; };
-  // The balls go first, because they may belong to deleted users.
-  ball_pass_ = RemoveBallsIf(is_stale, ball_pass_, max_count, runner);
-  if (!ball_pass_.is_finished) return;
-  item_pass_ = items_.RemoveItemsIf([&](uint64_t id) { return is_stale(GetShard(id)); }, runner, item_pass_,
-                                    max_count);
-  if (!item_pass_.is_finished) return;
+  for (const auto& indexes : indexes_) {
+    if (!indexes->DropRows(is_stale, max_count, runner)) return;
+  }
   for (Partition& partition : partitions_) {
     if (partition.content == Content::kStale) partition.content = Content::kEmpty;
   }

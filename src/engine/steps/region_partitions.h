@@ -2,10 +2,12 @@
 // state of each partition.
 #pragma once
 
+#include <ranges>
+
 #include "base/hash.h"
 #include "engine/rows/row_batch.h"
-#include "engine/rows/row_digest.h"
-#include "index/categorized_ball_index.h"
+#include "engine/steps/partition_indexes.h"
+#include "index/index_image.h"
 
 namespace snapknn::engine {
 
@@ -13,21 +15,28 @@ namespace snapknn::engine {
 // that have moved away and are not dropped yet. A change of owner therefore moves no row. Every item of the
 // index exists, hidden or not, because all removals apply to it.
 //
+// The partitions of a loaded image stay in its indexes until MergeRows has moved them to the first indexes,
+// which get all new rows. A join must therefore visit all of GetIndexes().
+//
 // Const methods may run concurrently.
 class RegionPartitions {
  public:
   enum class Role : uint8_t { kNone, kIncoming, kOwner };
 
   RegionPartitions(Space space, uint32_t shard_count, row_store::RowCache& cache, const IndexTuning& tuning)
-      : items_(space, cache, tuning), balls_(space, cache, tuning, items_), partitions_(shard_count) {}
+      : partitions_(shard_count) {
+    indexes_.push_back(std::make_unique<PartitionIndexes>(space, shard_count, cache, tuning));
+  }
 
-  // balls_ refers to items_.
-  RegionPartitions(const RegionPartitions&) = delete;
-  RegionPartitions& operator=(const RegionPartitions&) = delete;
-
-  index::CategorizedItemIndex& GetItems() { return items_; }
-  const index::CategorizedItemIndex& GetItems() const { return items_; }
-  const index::CategorizedBallIndex& GetBalls() const { return balls_; }
+  auto GetIndexes() const {
+    return indexes_ |
+           std::views::transform([](const auto& indexes) -> const PartitionIndexes& { return *indexes; });
+  }
+  // These methods return the first indexes.
+  index::CategorizedItemIndex& GetItems() { return indexes_.front()->GetItems(); }
+  const index::CategorizedItemIndex& GetItems() const { return indexes_.front()->GetItems(); }
+  index::CategorizedBallIndex& GetBalls() { return indexes_.front()->GetBalls(); }
+  const index::CategorizedBallIndex& GetBalls() const { return indexes_.front()->GetBalls(); }
 
   // Sets this member's role for the partition of each shard.
   void SetRoles(std::span<const Role> roles);
@@ -36,11 +45,27 @@ class RegionPartitions {
     return partitions_[shard].role == role && partitions_[shard].content == Content::kPartial;
   }
   void MarkComplete(uint32_t shard) { partitions_[shard].content = Content::kComplete; }
-  // Returns the digest of each shard's rows.
-  std::vector<RowDigest> ComputeDigests() const;
+  // Takes constant time. The digest includes the staged changes.
+  RowDigest GetDigest(uint32_t shard) const;
   // Removes all rows of the ascending `shards`, whose partitions must be missing.
   void ClearPartitions(std::span<const uint32_t> shards, ParallelRunner& runner);
 
+  // Takes the rows of `source`, which has only those of the ascending `shards`. These partitions must be
+  // missing, and become complete.
+  void AdoptPartitions(RegionPartitions source, std::span<const uint32_t> shards, ParallelRunner& runner);
+  bool HasUnmergedRows() const { return indexes_.size() > 1; }
+  // Moves about `max_count` adopted rows. No item may be staged, and no row stale.
+  void MergeRows(size_t max_count, ParallelRunner& runner);
+
+  // Starts an image of the first indexes. SetRoles cancels it if a role changes, as does AdoptPartitions.
+  void StartImage(size_t section_bytes);
+  // Returns null if there is no image in progress.
+  index::IndexImageWriter* GetImageWriter() { return image_writer_.get(); }
+  void StopImage() { image_writer_.reset(); }
+
+  bool ContainsVersion(uint64_t id, index::ItemVersion version) const;
+  bool ContainsBall(uint64_t id) const;
+  size_t CountRows() const;
   bool IsOwned(uint64_t id) const { return GetPartition(id).role == Role::kOwner; }
   bool HasOwnedPartition() const;
   bool HasHiddenRows() const;
@@ -52,13 +77,23 @@ class RegionPartitions {
   // Stages the removal of the IDs that are present.
   void RemoveItems(std::span<const uint64_t> ids);
   void RemoveBalls(std::span<const uint64_t> ids);
+  void AppendItems(std::span<const index::NewEntry> items, ParallelRunner& runner) {
+    GetItems().AppendItems(items, runner);
+  }
+  // These three methods apply to the items.
+  void CommitRound();
+  void AbortRound();
+  void PublishItems(ParallelRunner& runner);
   // These are the two halves of an insertion. No ball may be present already.
-  void AppendBalls(std::span<const index::BallSpan> batches, ParallelRunner& runner);
+  void AppendBalls(std::span<const index::BallSpan> batches, ParallelRunner& runner) {
+    GetBalls().AppendBalls(batches, runner);
+  }
   void IndexBalls(ParallelRunner& runner);
   // Inserts the rows of a page that are not present. `upcoming_ratio` times as many rows will follow. Unless
-  // it is 0, the rows may stay unindexed.
+  // it is 0, the rows may stay unindexed. Without it, they do.
   void InsertPage(std::span<const RowBatch<index::ItemVersion>> items,
-                  std::span<const RowBatch<Neighbor>> balls, double upcoming_ratio, ParallelRunner& runner);
+                  std::span<const RowBatch<Neighbor>> balls, std::optional<double> upcoming_ratio,
+                  ParallelRunner& runner);
   // Drops about `max_count` rows of the partitions that have moved away.
   void DropStaleRows(size_t max_count, ParallelRunner& runner);
 
@@ -72,20 +107,15 @@ class RegionPartitions {
   struct Partition {
     Role role = Role::kNone;
     Content content = Content::kEmpty;
-    uint32_t ball_count = 0;
   };
 
   uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, partitions_.size()); }
   const Partition& GetPartition(uint64_t id) const { return partitions_[GetShard(id)]; }
-  index::ErasePass RemoveBallsIf(absl::FunctionRef<bool(uint32_t shard)> predicate, index::ErasePass pass,
-                                 size_t max_count, ParallelRunner& runner);
+  uint64_t CountBalls(uint32_t shard) const;
 
-  index::CategorizedItemIndex items_;
-  index::CategorizedBallIndex balls_;
-  std::vector<Partition> partitions_;  // The index is the shard.
-  // These passes drop the stale rows.
-  index::ErasePass item_pass_;
-  index::ErasePass ball_pass_;
+  std::vector<std::unique_ptr<PartitionIndexes>> indexes_;
+  std::vector<Partition> partitions_;                      // The index is the shard.
+  std::unique_ptr<index::IndexImageWriter> image_writer_;  // It refers to the first indexes.
 };
 
 // Appends the versions of `batches` that `items` lacks, and returns their number.

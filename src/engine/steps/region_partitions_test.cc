@@ -80,5 +80,57 @@ TEST_F(RegionPartitionsTest, ReturningPartitionKeepsItsItemsButNoOutdatedBall) {
   EXPECT_EQ(region_.CountOwnedBalls(), kRowCount);
 }
 
+TEST_F(RegionPartitionsTest, DigestsFollowEveryChange) {
+  const auto expect_current_digests = [&] {
+    std::array<RowDigest, kShardCount> digests{};
+    region_.GetItems().VisitEntries([&](uint64_t id, index::ViewSet views, index::RowChecksum checksum) {
+      digests[GetShardIndex(id, kShardCount)].AddItem(id, views, checksum);
+    });
+    region_.GetBalls().VisitEntries([&](uint64_t id, index::ViewSet, index::RowChecksum checksum) {
+      digests[GetShardIndex(id, kShardCount)].AddBall(id, checksum);
+    });
+    for (uint32_t shard = 0; shard < kShardCount; ++shard)
+      EXPECT_EQ(region_.GetDigest(shard), digests[shard]);
+  };
+  expect_current_digests();
+  const std::span<const uint64_t> ids = std::span(items_.ids).first(100);
+  for (const bool commits : {false, true}) {
+    region_.RemoveItems(ids);
+    const index::NewEntry entry =
+        CreateItemEntry(ids[1], items_.GetVector(2).data(), index::ItemVersion::kStaged);
+    region_.AppendItems({&entry, 1}, runner_);
+    expect_current_digests();
+    commits ? region_.CommitRound() : region_.AbortRound();
+    expect_current_digests();
+  }
+  region_.RemoveBalls(ids);
+  region_.PublishItems(runner_);
+  expect_current_digests();
+  region_.ClearPartitions(std::array{1U}, runner_);
+  EXPECT_EQ(region_.GetDigest(1), RowDigest());
+  expect_current_digests();
+}
+
+TEST_F(RegionPartitionsTest, AdoptedRowsAreMergedInBoundedSteps) {
+  constexpr size_t kMaxCount = 100;
+  const std::array digests{region_.GetDigest(0), region_.GetDigest(1)};
+  RegionPartitions source(kSpace, kShardCount, cache_, {});
+  const RowBatch<index::ItemVersion> items{items_.GetSpan()};
+  const RowBatch<Neighbor> balls{balls_.GetSpan()};
+  source.InsertPage({&items, 1}, {&balls, 1}, 0, runner_);
+  source.ClearPartitions(std::array{0U}, runner_);
+  region_.AdoptPartitions(std::move(source), std::array{1U}, runner_);
+  EXPECT_FALSE(region_.IsMissing(1, Role::kOwner));
+  size_t call_count = 0;
+  for (; region_.HasUnmergedRows(); ++call_count) {
+    InsertAllRows();
+    ASSERT_EQ((std::array{region_.GetDigest(0), region_.GetDigest(1)}), digests);
+    region_.MergeRows(kMaxCount, runner_);
+  }
+  EXPECT_GT(call_count, kRowCount / 2 / kMaxCount);
+  EXPECT_EQ(CountRows(), 2 * kRowCount);
+  EXPECT_EQ((std::array{region_.GetDigest(0), region_.GetDigest(1)}), digests);
+}
+
 }  // namespace
 }  // namespace snapknn::engine::region_partitions_test
