@@ -174,9 +174,12 @@ void AddLargeRunFlags(CLI::App& group, BenchFlags& flags) {
 
 void VerifySampleFiles(const BenchFlags& flags) {
   ThreadPool pool(flags.options.thread_count);
-  for (const std::filesystem::path& path : flags.sample_files) {
-    const benchmarking::Sample sample = benchmarking::ReadSampleFile(path);
-    benchmarking::VerifySample(sample, pool);
+  std::vector<benchmarking::Sample> samples;
+  samples.reserve(flags.sample_files.size());
+  for (const std::filesystem::path& path : flags.sample_files)
+    samples.push_back(benchmarking::ReadSampleFile(path));
+  benchmarking::VerifySamples(samples, pool);
+  for (const benchmarking::Sample& sample : samples) {
     fmt::print("snapshot {}: the lists of {} users equal brute force\n", sample.snapshot,
                sample.users.size());
   }

@@ -111,12 +111,16 @@ def test_load_in_parts_then_resume_and_verify_later(cluster, tmp_path):
 
     paths = sorted((tmp_path / "samples").iterdir())
     assert run_snapknn("bench", "--verify-samples", *paths).stdout.count("200 users equal brute force") == 2
-    sample = json.loads(paths[0].read_text())
-    sample["users"][7]["score_bits"][0] += 1
-    paths[0].write_text(json.dumps(sample))
-    result = run_snapknn("bench", "--verify-samples", *paths, check=False)
-    assert result.returncode != 0
-    assert f"user {sample['users'][7]['id']}" in result.stderr
+    # The samples share one pass over the items, and an error in either one fails it.
+    for path in paths:
+        text = path.read_text()
+        sample = json.loads(text)
+        sample["users"][7]["score_bits"][0] += 1
+        path.write_text(json.dumps(sample))
+        result = run_snapknn("bench", "--verify-samples", *paths, check=False)
+        assert result.returncode != 0
+        assert f"snapshot {sample['snapshot']} are wrong: user {sample['users'][7]['id']}" in result.stderr
+        path.write_text(text)
 
 
 def test_status_recording_reports_the_periods_of_a_run(cluster, tmp_path):

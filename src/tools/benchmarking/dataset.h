@@ -23,6 +23,8 @@ struct DatasetSettings {
   uint64_t first_drifting_row = UINT64_MAX;
   uint64_t first_one_hot_row = UINT64_MAX;
   FilterWorkload filters = FilterWorkload::kNone;
+
+  bool operator==(const DatasetSettings&) const = default;
 };
 
 // The const methods are thread-safe. Vectors are row-major.

@@ -1,7 +1,11 @@
 #include "tools/benchmarking/sample.h"
 
+#include <algorithm>
+#include <boost/icl/interval_map.hpp>
 #include <boost/json.hpp>
+#include <deque>
 #include <numeric>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -66,36 +70,63 @@ DatasetSettings DecodeDataset(const json::value& settings) {
           .filters = ParseFilterWorkload(ReadField<std::string>(settings, "filters"))};
 }
 
-}  // namespace
-
-void VerifySample(const Sample& sample, ParallelRunner& runner) {
-  const Dataset dataset(sample.dataset);
-  verify::ListSample actual{.snapshot = sample.snapshot};
+verify::ListSample ReadSampledLists(const Sample& sample, const Dataset& dataset) {
+  verify::ListSample lists{.snapshot = sample.snapshot};
   std::vector<UserUpdate> users;
-  std::vector<std::vector<uint64_t>> excluded_item_ids;
   for (const SampledUser& entry : sample.users) {
     users.push_back(entry.user);
-    excluded_item_ids.push_back(entry.excluded_item_ids);
-    actual.user_ids.push_back(entry.user.user_id);
-    actual.lists.push_back(entry.list);
+    lists.excluded_item_ids.push_back(entry.excluded_item_ids);
+    lists.user_ids.push_back(entry.user.user_id);
+    lists.lists.push_back(entry.list);
   }
-  actual.user_vectors = dataset.ReadUsers(users);
+  lists.user_vectors = dataset.ReadUsers(users);
+  lists.filters = dataset.GetLabelSource().CreateFilters(lists.user_ids);
+  return lists;
+}
 
-  std::vector<IdRange> task_ranges;
-  for (const auto& [first_id, end_id] : sample.item_ranges) {
-    for (uint64_t id = first_id; id < end_id; id += kItemsPerTask)
-      task_ranges.emplace_back(id, std::min(id + kItemsPerTask, end_id));
+// All of `samples` have the same data set and metric.
+void VerifyInOnePass(std::span<const Sample> samples, ParallelRunner& runner) {
+  using Instances = std::set<verify::BruteForce*>;
+  using Interval = boost::icl::interval<uint64_t>;
+  const Dataset dataset(samples.front().dataset);
+  std::vector<verify::ListSample> actual;
+  std::deque<verify::BruteForce> expected;
+  boost::icl::interval_map<uint64_t, Instances> instances_by_item;
+  for (const Sample& sample : samples) {
+    const verify::ListSample& lists = actual.emplace_back(ReadSampledLists(sample, dataset));
+    expected.emplace_back(Space{dataset.GetDimension(), sample.metric}, sample.k, lists.user_vectors,
+                          lists.excluded_item_ids, lists.filters);
+    for (const auto& [first_id, end_id] : sample.item_ranges)
+      instances_by_item.add({Interval::right_open(first_id, end_id), Instances{&expected.back()}});
   }
-  verify::BruteForce expected({dataset.GetDimension(), sample.metric}, sample.k, actual.user_vectors,
-                              std::move(excluded_item_ids),
-                              dataset.GetLabelSource().CreateFilters(actual.user_ids));
-  runner.RunTasks(task_ranges.size(), [&](size_t task) {
-    std::vector<uint64_t> item_ids(task_ranges[task].second - task_ranges[task].first);
-    std::iota(item_ids.begin(), item_ids.end(), task_ranges[task].first);
-    expected.AddItems(item_ids, dataset.ReadItems(item_ids),
-                      dataset.GetLabelSource().CreateLabels(item_ids).GetColumn());
+
+  std::vector<std::pair<IdRange, const Instances*>> tasks;
+  for (const auto& [interval, instances] : instances_by_item) {
+    for (uint64_t id = interval.lower(); id < interval.upper(); id += kItemsPerTask)
+      tasks.emplace_back(IdRange(id, std::min(id + kItemsPerTask, interval.upper())), &instances);
+  }
+  runner.RunTasks(tasks.size(), [&](size_t task) {
+    const auto& [range, instances] = tasks[task];
+    std::vector<uint64_t> item_ids(range.second - range.first);
+    std::iota(item_ids.begin(), item_ids.end(), range.first);
+    verify::BruteForce::AddItemsToAll(std::vector(instances->begin(), instances->end()), item_ids,
+                                      dataset.ReadItems(item_ids),
+                                      dataset.GetLabelSource().CreateLabels(item_ids).GetColumn());
   });
-  verify::CompareLists(actual, expected);
+  for (size_t index = 0; index < samples.size(); ++index)
+    verify::CompareLists(actual[index], expected[index]);
+}
+
+}  // namespace
+
+void VerifySamples(std::span<const Sample> samples, ParallelRunner& runner) {
+  while (!samples.empty()) {
+    const auto end = std::ranges::find_if(samples, [&](const Sample& sample) {
+      return sample.dataset != samples.front().dataset || sample.metric != samples.front().metric;
+    });
+    VerifyInOnePass({samples.begin(), end}, runner);
+    samples = {end, samples.end()};
+  }
 }
 
 void WriteSampleFile(const Sample& sample, const std::filesystem::path& path) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <vector>
 
 #include "base/parallel.h"
@@ -27,8 +28,9 @@ struct Sample {
   std::vector<SampledUser> users;
 };
 
-// Regenerates the vectors, and throws Error(kInvalid) unless every list equals brute force.
-void VerifySample(const Sample& sample, ParallelRunner& runner);
+// Regenerates the vectors, and throws Error(kInvalid) unless every list equals brute force. Consecutive
+// samples with the same data set and metric share one pass over the items.
+void VerifySamples(std::span<const Sample> samples, ParallelRunner& runner);
 
 // Throws Error(kStorage) if `path` exists.
 void WriteSampleFile(const Sample& sample, const std::filesystem::path& path);

@@ -176,7 +176,7 @@ void SnapshotChecker::FinishSamples() {
                 "no list was verified, because every sampled snapshot was displaced before it was read; "
                 "raise --snapshot-interval, lower --verify-every, or pass --sample-size 0");
   }
-  for (const Sample& sample : std::exchange(pending_samples_, {})) VerifySample(sample, runner_);
+  VerifySamples(std::exchange(pending_samples_, {}), runner_);
 }
 
 bool SnapshotChecker::HasLostNeighbor(const client::UserList& list) const {

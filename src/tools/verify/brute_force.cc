@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kPanelUsers = 16;
 constexpr size_t kTileItems = 6;  // A tile needs 12 AVX2 accumulators.
 constexpr size_t kBlockItems = 128 * kTileItems;
+constexpr int kMaxExcessPassCount = 8;
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
 using Lanes = float __attribute__((ext_vector_type(kPanelUsers)));
@@ -44,6 +45,18 @@ double AppendFactor(Metric metric, std::span<const float> vector, bool is_user, 
                          [scale](float value) { return static_cast<float>(value * scale); });
   const double margin = static_cast<double>(vector.size() + 8) * 0x1p-22 * squared_norm + 1e-35;
   return is_bounded ? (metric == Metric::kL2 ? squared_norm : 0) - margin : -kInfinity;
+}
+
+size_t GetShortFactorSize(size_t dimension) { return dimension / 4 + 1; }
+
+// Appends the first components of `factor`, and then the norm of the others, which is negated for a user. By
+// the Cauchy-Schwarz inequality, the product of two short factors is at most that of the whole factors. The
+// margin of AppendFactor also covers the rounding of the two norms.
+void AppendShortFactor(std::span<const float> factor, bool is_user, std::vector<float>& short_factors) {
+  const std::span<const float> tail = factor.subspan(GetShortFactorSize(factor.size()) - 1);
+  const double norm = std::sqrt(ComputeReferenceScore(Metric::kInnerProduct, tail, tail));
+  short_factors.insert(short_factors.end(), factor.begin(), tail.begin());
+  short_factors.push_back(static_cast<float>(is_user ? -norm : norm));
 }
 
 // Stores item_offset + dot(user_factor, item_factor) of a tile. Returns whether any is within its user's
@@ -81,6 +94,7 @@ __attribute__((target_clones("avx512f", "fma", "default"))) bool ComputeTile(
 struct BruteForce::Panel {
   size_t user_count = 0;
   std::vector<PanelRow> factors;  // There is one row per dimension.
+  std::vector<PanelRow> short_factors;
   std::array<double, kPanelUsers> offsets{};
 
   std::mutex mutex;
@@ -92,7 +106,8 @@ struct BruteForce::ItemBlock {
   std::span<const uint64_t> ids;
   std::span<const float> vectors;
   std::vector<std::string_view> labels;
-  std::vector<float> factors;  // It is padded to whole tiles, like `offsets`.
+  std::vector<float> factors;  // It is padded to whole tiles, like the next two.
+  std::vector<float> short_factors;
   std::vector<float> offsets;
 };
 
@@ -109,9 +124,11 @@ BruteForce::BruteForce(Space space, uint32_t k, std::vector<float> user_vectors,
   for (std::vector<uint64_t>& item_ids : excluded_item_ids_) std::ranges::sort(item_ids);
   for (Panel& panel : panels_) {
     panel.factors.resize(space_.dimension);
+    panel.short_factors.resize(GetShortFactorSize(space_.dimension));
     panel.limits.fill(-kInfinity);
   }
   std::vector<float> factor;
+  std::vector<float> short_factor;
   for (size_t user = 0; user < user_vectors_.size() / space_.dimension; ++user) {
     Panel& panel = panels_[user / kPanelUsers];
     const size_t lane = panel.user_count++;
@@ -120,6 +137,10 @@ BruteForce::BruteForce(Space space, uint32_t k, std::vector<float> user_vectors,
     panel.offsets[lane] = AppendFactor(space_.metric, vector, true, factor);
     panel.limits[lane] = kInfinity;
     for (size_t index = 0; index < space_.dimension; ++index) panel.factors[index][lane] = factor[index];
+    short_factor.clear();
+    AppendShortFactor(factor, true, short_factor);
+    for (size_t index = 0; index < short_factor.size(); ++index)
+      panel.short_factors[index][lane] = short_factor[index];
   }
 }
 
@@ -127,7 +148,14 @@ BruteForce::~BruteForce() = default;
 
 void BruteForce::AddItems(std::span<const uint64_t> item_ids, std::span<const float> item_vectors,
                           LabelColumn labels, size_t first_label_row) {
-  const size_t dimension = space_.dimension;
+  AddItemsToAll(std::array{this}, item_ids, item_vectors, labels, first_label_row);
+}
+
+void BruteForce::AddItemsToAll(std::span<BruteForce* const> instances, std::span<const uint64_t> item_ids,
+                               std::span<const float> item_vectors, LabelColumn labels,
+                               size_t first_label_row) {
+  const Space space = instances.front()->space_;
+  const size_t dimension = space.dimension;
   ItemBlock block;
   for (size_t first = 0; first < item_ids.size(); first += kBlockItems) {
     const size_t item_count = std::min(kBlockItems, item_ids.size() - first);
@@ -135,15 +163,21 @@ void BruteForce::AddItems(std::span<const uint64_t> item_ids, std::span<const fl
     block.vectors = item_vectors.subspan(first * dimension, item_count * dimension);
     block.labels.clear();
     block.factors.clear();
+    block.short_factors.clear();
     block.offsets.clear();
     for (size_t item = 0; item < item_count; ++item) {
       block.labels.push_back(labels.GetRow(first_label_row + first + item));
       const auto vector = block.vectors.subspan(item * dimension, dimension);
-      block.offsets.push_back(static_cast<float>(AppendFactor(space_.metric, vector, false, block.factors)));
+      block.offsets.push_back(static_cast<float>(AppendFactor(space.metric, vector, false, block.factors)));
+      AppendShortFactor(std::span(block.factors).last(dimension), false, block.short_factors);
     }
     block.factors.resize(kBlockItems * dimension);
+    block.short_factors.resize(kBlockItems * GetShortFactorSize(dimension));
     block.offsets.resize(kBlockItems);
-    for (size_t panel_index = 0; panel_index < panels_.size(); ++panel_index) ScanBlock(panel_index, block);
+    for (BruteForce* const instance : instances) {
+      for (size_t panel_index = 0; panel_index < instance->panels_.size(); ++panel_index)
+        instance->ScanBlock(panel_index, block);
+    }
   }
 }
 
@@ -154,8 +188,17 @@ void BruteForce::ScanBlock(size_t panel_index, const ItemBlock& block) {
   PanelRow limits = panel.limits;  // Limits only decrease, so a stale copy is safe.
   lock.unlock();
 
+  // The short factors are abandoned for this block once they pass well over half of the tiles.
+  int excess_pass_count = 0;
   for (size_t first = 0; first < block.ids.size(); first += kTileItems) {
     Tile bounds;
+    if (excess_pass_count < kMaxExcessPassCount) {
+      const bool passes =
+          ComputeTile(panel.short_factors, &block.short_factors[first * panel.short_factors.size()],
+                      &block.offsets[first], limits, bounds);
+      excess_pass_count += passes ? 1 : -1;
+      if (!passes) continue;
+    }
     if (!ComputeTile(panel.factors, &block.factors[first * dimension], &block.offsets[first], limits,
                      bounds)) {
       continue;

@@ -14,7 +14,8 @@
 namespace snapknn::verify {
 
 // A float32 matrix product gives a lower bound on each pair's rank key. A pair gets the reference score
-// unless that bound is beyond the user's current k-th key.
+// unless that bound is beyond the user's current k-th key. A weaker bound, from a quarter of the components,
+// is tested first.
 class BruteForce {
  public:
   // `user_vectors` is row-major. `excluded_item_ids` is empty, or has one list per user, in any order.
@@ -28,6 +29,10 @@ class BruteForce {
   // `labels`.
   void AddItems(std::span<const uint64_t> item_ids, std::span<const float> item_vectors,
                 LabelColumn labels = {}, size_t first_label_row = 0);
+  // Equals AddItems on each of `instances`, which have the same space, but prepares each item only once.
+  static void AddItemsToAll(std::span<BruteForce* const> instances, std::span<const uint64_t> item_ids,
+                            std::span<const float> item_vectors, LabelColumn labels = {},
+                            size_t first_label_row = 0);
 
   // Returns the best of the items added so far.
   client::UserList GetList(size_t user_index) const;

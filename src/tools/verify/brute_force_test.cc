@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <numeric>
 #include <random>
@@ -96,6 +97,36 @@ TEST(BruteForceTest, EqualsAFullSortAtEveryMagnitude) {
           ASSERT_EQ(brute_force.GetList(user), SortAllItems({dimension, metric}, 7, vector, items))
               << GetMetricName(metric) << ", dimension " << dimension << ", exponent " << shape.min_exponent;
         }
+      }
+    }
+  }
+}
+
+// Each cluster differs from the others in either its first or its last components, so the short factors
+// reject most pairs of one kind, and none of the other.
+TEST(BruteForceTest, SharedPassEqualsAFullSortOfClusteredItems) {
+  constexpr uint32_t kDimension = 32;
+  constexpr size_t kItemCount = 6000;
+  std::mt19937 random(2);
+  const auto create_clusters = [&random](size_t count) {
+    std::vector<float> values = CreateVectors(count, kDimension, {0, -2, -2}, random);
+    for (size_t row = 0; row < count; ++row) values[row * kDimension + random() % kDimension] += 1;
+    return values;
+  };
+  const std::vector<float> items = create_clusters(kItemCount);
+  std::vector<uint64_t> ids(kItemCount);
+  std::iota(ids.begin(), ids.end(), 0);
+  for (const Metric metric : {Metric::kL2, Metric::kInnerProduct, Metric::kCosine}) {
+    const Space space{kDimension, metric};
+    const std::array users{create_clusters(1), create_clusters(17)};
+    BruteForce first(space, 3, users[0]);
+    BruteForce second(space, 3, users[1]);
+    const std::array instances{&first, &second};
+    BruteForce::AddItemsToAll(instances, ids, items);
+    for (size_t index = 0; index < instances.size(); ++index) {
+      for (size_t user = 0; user < users[index].size() / kDimension; ++user) {
+        const auto vector = std::span(users[index]).subspan(user * kDimension, kDimension);
+        ASSERT_EQ(instances[index]->GetList(user), SortAllItems(space, 3, vector, items));
       }
     }
   }
