@@ -12,9 +12,9 @@ constexpr uint64_t MixBits(uint64_t value) {
   return value ^ (value >> 31);
 }
 
-// Returns the shard of a user ID or an item ID.
-constexpr uint32_t GetShardIndex(uint64_t id, uint32_t shard_count) {
-  return static_cast<uint32_t>(((MixBits(id) >> 32) * shard_count) >> 32);
+// Spreads IDs evenly over `bucket_count` buckets. ShardMap has the shard of an ID.
+constexpr uint32_t GetHashBucket(uint64_t id, uint32_t bucket_count) {
+  return static_cast<uint32_t>(((MixBits(id) >> 32) * bucket_count) >> 32);
 }
 
 }  // namespace snapknn

@@ -1,5 +1,7 @@
 #include "base/hash_slot.h"
 
+#include <algorithm>
+
 namespace snapknn {
 namespace {
 
@@ -10,34 +12,30 @@ constexpr uint16_t ExtendCrc16(uint16_t crc, uint8_t byte) {
   return crc;
 }
 
-constexpr DecimalSlotTables ComputeDecimalSlotTables() {
-  DecimalSlotTables tables{};
-  std::array<uint16_t, 10> digit_crcs{};  // Of each digit value at the current position.
-  for (uint8_t digit = 0; digit < 10; ++digit) digit_crcs[digit] = ExtendCrc16(0, digit);
-  for (auto& group_slots : tables.slots_by_group) {
-    uint16_t* const slots = group_slots.data();
-    for (uint32_t power = 1; power < DecimalSlotTables::kGroupBase; power *= 10) {
-      for (uint32_t digit = 1; digit < 10; ++digit) {
+constexpr DigitGroupSlots ComputeDigitGroupSlots() {
+  DigitGroupSlots tables{};
+  std::array<uint16_t, 10> digit_crcs{};  // Of each digit at the current position.
+  for (uint8_t digit = 0; digit < 10; ++digit) digit_crcs[digit] = ExtendCrc16(0, '0' + digit);
+  for (auto& group : tables) {
+    uint16_t* const trimmed = group[0].data();
+    uint16_t* const padded = group[1].data();
+    for (uint32_t power = 1; power < kDigitGroupBase; power *= 10) {
+      // The digit 0 is last, because it overwrites the entries of the shorter numbers.
+      for (uint32_t digit = 10; digit-- > 0;) {
         const uint16_t slot = digit_crcs[digit] % kHashSlotCount;
-        for (uint32_t rest = 0; rest < power; ++rest) slots[digit * power + rest] = slot ^ slots[rest];
+        for (uint32_t rest = 0; rest < power; ++rest) padded[digit * power + rest] = slot ^ padded[rest];
         digit_crcs[digit] = ExtendCrc16(digit_crcs[digit], 0);
       }
+      std::copy(padded + power, padded + 10 * power, trimmed + power);
     }
   }
-  for (uint16_t crc = 0; uint16_t& slot : tables.zero_slots_by_length) {
-    slot = crc % kHashSlotCount;
-    crc = ExtendCrc16(crc, '0');
-  }
-  for (uint64_t next = 1; uint64_t& power : tables.powers_of_ten) {
-    power = next;
-    next *= 10;
-  }
+  tables[0][0][0] = ExtendCrc16(0, '0') % kHashSlotCount;
   return tables;
 }
 
 }  // namespace
 
-constinit const DecimalSlotTables kDecimalSlotTables = ComputeDecimalSlotTables();
+constinit const DigitGroupSlots kDigitGroupSlots = ComputeDigitGroupSlots();
 
 uint32_t GetKeySlot(std::string_view key) {
   const size_t tag_start = key.find('{');

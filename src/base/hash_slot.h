@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstdint>
 #include <string_view>
 
@@ -14,28 +13,25 @@ constexpr uint32_t kHashSlotCount = 16'384;
 // enclose any bytes, only those count.
 uint32_t GetKeySlot(std::string_view key);
 
-// The CRC is linear and starts from 0. So that of a decimal number is the XOR of the CRC of as many '0'
-// characters, and of the CRC of each group of digit values followed by one zero byte per later digit.
-struct DecimalSlotTables {
-  static constexpr uint32_t kGroupBase = 10'000;
-
-  std::array<std::array<uint16_t, kGroupBase>, 5> slots_by_group;  // The least significant group is first.
-  std::array<uint16_t, 21> zero_slots_by_length;
-  std::array<uint64_t, 20> powers_of_ten;
-};
-extern const DecimalSlotTables kDecimalSlotTables;
+// The CRC is linear and starts from 0. So that of a decimal number is the XOR of the CRCs of its groups of
+// four digits, each followed by one zero byte per later digit.
+constexpr uint32_t kDigitGroupBase = 10'000;
+// The indices are the group, from the least significant one; whether it keeps its leading zeros; its value.
+using DigitGroupSlots = std::array<std::array<std::array<uint16_t, kDigitGroupBase>, 2>, 5>;
+extern const DigitGroupSlots kDigitGroupSlots;
 
 // Returns GetKeySlot of the decimal form of `id`, without a branch.
 inline uint32_t GetIdSlot(uint64_t id) {
-  constexpr uint32_t kBase = DecimalSlotTables::kGroupBase;
+  constexpr uint32_t kBase = kDigitGroupBase;
   constexpr uint64_t kPairBase = uint64_t{kBase} * kBase;
-  const auto& [slots, zero_slots, powers] = kDecimalSlotTables;
-  const uint32_t min_length = std::bit_width(id | 1) * 1233 >> 12;  // 1233 / 4096 is about log10(2).
-  const auto low_digits = static_cast<uint32_t>(id % kPairBase);
-  const auto high_digits = static_cast<uint32_t>(id / kPairBase % kPairBase);
-  return zero_slots[min_length + ((id | 1) >= powers[min_length])] ^ slots[0][low_digits % kBase] ^
-         slots[1][low_digits / kBase] ^ slots[2][high_digits % kBase] ^ slots[3][high_digits / kBase] ^
-         slots[4][id / kPairBase / kPairBase];
+  const uint64_t upper_digits = id / kPairBase;
+  const uint64_t top_digits = upper_digits / kPairBase;
+  const auto low_digits = static_cast<uint32_t>(id - upper_digits * kPairBase);
+  const auto middle_digits = static_cast<uint32_t>(upper_digits - top_digits * kPairBase);
+  return kDigitGroupSlots[0][id >= kBase][low_digits % kBase] ^
+         kDigitGroupSlots[1][upper_digits > 0][low_digits / kBase] ^
+         kDigitGroupSlots[2][upper_digits >= kBase][middle_digits % kBase] ^
+         kDigitGroupSlots[3][top_digits > 0][middle_digits / kBase] ^ kDigitGroupSlots[4][0][top_digits];
 }
 
 }  // namespace snapknn

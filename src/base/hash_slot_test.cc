@@ -28,7 +28,7 @@ TEST(HashSlotTest, IdSlotIsTheSlotOfTheDecimalForm) {
     check_id(MixBits(index) >> index % 64);
   }
   for (const uint64_t offset : {UINT64_MAX, uint64_t{0}, uint64_t{1}}) {
-    for (const uint64_t power : kDecimalSlotTables.powers_of_ten) check_id(power + offset);
+    for (uint64_t power = 1, exponent = 0; exponent < 20; ++exponent, power *= 10) check_id(power + offset);
     for (int bit = 0; bit < 64; ++bit) check_id((uint64_t{1} << bit) + offset);
     check_id(offset);
   }

@@ -31,6 +31,8 @@ uint32_t ParseHotItemLimit(std::string_view text) {
               kAutomaticHotItemLimit - 1);
 }
 
+std::optional<ShardHash> ParseShardHashFlag(std::string_view text) { return ParseShardHash(text); }
+
 template <uint64_t kMinBytes>
 uint64_t ParseLimit(std::string_view text) {
   const uint64_t byte_count = ParseByteSize(text);
@@ -100,6 +102,10 @@ void AddConfigFlags(CLI::App& app, ClusterConfig& config) {
                app, "--erase-timeout", config.erase_timeout,
                "Time within which running nodes erase a deleted user, once no readable snapshot has it"),
            add_integer("--shard-count", config.shard_count, "Hash shards; 0: derived from the node count"),
+           AddParsedFlag(app, "--shard-hash", config.shard_hash, ParseShardHashFlag,
+                         "crc16, which Redis Cluster clients need, or splitmix64 (default: that of the "
+                         "cluster; crc16 for a new one of at most 16384 shards)")
+               ->default_str(config.shard_hash ? std::string(GetShardHashName(*config.shard_hash)) : ""),
            add_integer("--region-count", config.region_count, "Spatial regions; 0: chosen by the planner"),
            AddParsedFlag(app, "--hot-item-limit", config.hot_item_limit, ParseHotItemLimit,
                          "Most items that every node may hold to absorb viral topics; 0: none; auto: from "
@@ -120,7 +126,8 @@ std::vector<std::string> FormatConfigArguments(const ClusterConfig& config) {
   AddConfigFlags(app, defaults);
   std::vector<std::string> arguments;
   for (const CLI::Option* flag : app.get_options()) {
-    if (flag->get_group() == kGroup) arguments.push_back(flag->get_name() + "=" + flag->get_default_str());
+    if (flag->get_group() == kGroup && !flag->get_default_str().empty())
+      arguments.push_back(flag->get_name() + "=" + flag->get_default_str());
   }
   return arguments;
 }

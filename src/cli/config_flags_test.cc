@@ -38,7 +38,8 @@ TEST(ConfigFlagsTest, ArgumentsReproduceTheConfig) {
   const std::string command_line =
       "--dimension=3 --k=7 --metric=cosine --window=7d --exclusion-limit=5 --snapshot-interval=0 "
       "--failure-timeout=1500ms "
-      "--erase-timeout=2h --shard-count=12 --region-count=2 --hot-item-limit=9 --reserve=-1";
+      "--erase-timeout=2h --shard-count=12 --shard-hash=splitmix64 --region-count=2 --hot-item-limit=9 "
+      "--reserve=-1";
   const ClusterConfig config = ParseFlags(command_line);
   EXPECT_EQ(config.space.metric, Metric::kCosine);
   EXPECT_EQ(config.failure_timeout, 1500ms);

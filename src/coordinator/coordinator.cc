@@ -266,6 +266,7 @@ void Coordinator::CheckHeartbeat(const pb::HeartbeatRequest& request) {
   if (session_.HasLease())
     RequireSupportedVersion(rpc::GetSupportedVersions(request.member()), state_.head.format_version());
   CheckSchema(request.schema(), CreateSchema(term_.GetConfig()));
+  if (state_.topology) CheckShardHash(request.schema(), state_.topology->GetPlacement().schema());
   if (!membership_.IsRetired(request.member()))
     capacity_.RequireMemoryToJoin(request.member().name(), request.usage().memory_limit_bytes());
   // Without the lease, a newer revision may be that of the next coordinator.

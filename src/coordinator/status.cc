@@ -67,6 +67,7 @@ void StatusReporter::DescribeSettings(pb::ClusterStatus& status) const {
   status.set_exclusion_limit(config.exclusion_limit);
   if (!state_.topology) return;
   status.set_shard_count(state_.topology->GetShardCount());
+  status.set_shard_hash(std::string(GetShardHashName(state_.topology->GetShardMap().GetHash())));
   status.set_epoch(state_.topology->GetEpoch());
 }
 

@@ -154,6 +154,9 @@ Task<> CoordinatorLink::SendHeartbeat() {
   const Duration send_time = runtime_.GetMonotonicTime();
   const uint64_t coordinator_incarnation = coordinator_.incarnation;
   const pb::HeartbeatRequest heartbeat = CreateHeartbeat();
+  // A coordinator of release 0.6 ignores the setting.
+  if (engine_.GetTopology())
+    coordinator::CheckShardHash(heartbeat.schema(), engine_.GetTopology()->GetPlacement().schema());
   const SharedBytes request = ShareBytes(heartbeat.SerializeAsString());
   Result<std::string> bytes =
       co_await CatchError(SendCall(rpc::Method::kHeartbeat, request, {failure_timeout_ / 3}));

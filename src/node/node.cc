@@ -162,7 +162,11 @@ class ClusterNode : public Node {
   }
 
   Task<pb::ClusterStatus> GetCoordinatorStatus() override {
-    co_return co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
+    auto status = co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
+    // A coordinator of release 0.6 omits it.
+    if (status.shard_count() > 0 && status.shard_hash().empty())
+      status.set_shard_hash(std::string(GetShardHashName(ShardHash::kSplitMix64)));
+    co_return status;
   }
 
   Task<pb::ClusterStatus> GetStatus() override {
@@ -189,6 +193,7 @@ class ClusterNode : public Node {
     const rpc::Topology* topology = engine_.GetTopology().get();
     if (topology == nullptr) return table;
     table.set_epoch(topology->GetEpoch());
+    table.set_shard_hash(topology->GetPlacement().schema().shard_hash());
     const std::vector<rpc::NodeId>& nodes = topology->GetLiveNodes();
     for (const rpc::NodeId node : nodes) table.add_endpoints(topology->GetMember(node).endpoint());
     for (uint32_t shard = 0; shard < topology->GetShardCount(); ++shard) {

@@ -25,6 +25,8 @@ void ValidateConfig(const ClusterConfig& config) {
   RequireRange("erase timeout in ms", config.erase_timeout.count(), 1000, kMaxDurationMs);
   RequireRange("node count", config.node_count, 1, 4096);
   RequireRange("shard count", config.shard_count, 0, 32'768);
+  if (config.shard_hash == ShardHash::kCrc16)
+    RequireRange("shard count with --shard-hash crc16", config.shard_count, 0, kHashSlotCount);
   RequireRange("snapshot interval in ms", config.snapshot_interval.count(), 0, kMaxDurationMs);
   RequireRange("failure timeout in ms", config.failure_timeout.count(), 100, 600'000);
   RequireRange("region count", config.region_count, 0, 4096);

@@ -3,7 +3,9 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
 
+#include "base/shard_map.h"
 #include "base/space.h"
 
 namespace snapknn {
@@ -22,6 +24,8 @@ struct ClusterConfig {
   uint32_t k = 50;
   std::chrono::milliseconds window{0};  // 0: items without an expire time never expire.
   uint32_t exclusion_limit = 4096;      // A user keeps this many of its newest excluded item IDs.
+  // Unset: that of an existing cluster, or GetDefaultShardHash for a new one.
+  std::optional<ShardHash> shard_hash;
 
   // Used when the cluster is created, which waits for `node_count` nodes.
   uint32_t node_count = 1;

@@ -8,7 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "base/hash.h"
+#include "base/shard_map.h"
 #include "protocol/metadata.pb.h"
 #include "rpc/destination.h"
 
@@ -57,7 +57,8 @@ class Topology {
   uint64_t GetMinUnequalMemoryLimit() const;
 
   uint32_t GetShardCount() const { return placement_.schema().shard_count(); }
-  uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, GetShardCount()); }
+  const ShardMap& GetShardMap() const { return shard_map_; }
+  uint32_t GetShard(uint64_t id) const { return shard_map_.GetShard(id); }
   NodeId GetPrimary(uint32_t shard) const { return placement_.primaries(static_cast<int>(shard)); }
   NodeId GetBackup(uint32_t shard) const { return placement_.backups(static_cast<int>(shard)); }
   // These two return the nodes that will hold the shard once its new copies are loaded.
@@ -140,6 +141,7 @@ class Topology {
   void AssignRelayGroups();
 
   pb::Placement placement_;
+  ShardMap shard_map_{static_cast<ShardHash>(placement_.schema().shard_hash()), GetShardCount()};
   std::unordered_map<std::string_view, NodeId> nodes_by_name_;
   std::vector<net::Destination> destinations_;
   std::vector<NodeId> live_nodes_;

@@ -283,7 +283,10 @@ void AddRegionFunctions(Samples& samples) {
 void AddFunctions(Samples& samples) {
   samples["function MixBits"] = fmt::format("{} {}", MixBits(1), MixBits(UINT64_MAX));
   samples["function GetShardIndex"] =
-      fmt::format("{} {}", GetShardIndex(1, 96), GetShardIndex(UINT64_MAX, 4096));
+      fmt::format("{} {}", GetHashBucket(1, 96), GetHashBucket(UINT64_MAX, 4096));
+  samples["function ShardMap with crc16"] =
+      fmt::format("{} {}", ShardMap(ShardHash::kCrc16, 96).GetShard(1),
+                  ShardMap(ShardHash::kCrc16, 4000).GetShard(UINT64_MAX));
   const std::array vector{1.0F, -2.0F};
   const index::RowChecksum checksum = index::ComputeVectorChecksum(std::as_bytes(std::span(vector)));
   engine::RowDigest digest;

@@ -27,11 +27,12 @@ MIN_BULK_ITEMS_PER_SECOND = 1000
 def build_node_flags(seed: int, overrides: dict[str, str]) -> list[object]:
     """Six consecutive seeds cover each metric with scheduled and with requested snapshots.
 
-    Half of the seeds give the frequent languages their own indexes.
+    Half of the seeds give the frequent languages their own indexes, and two of five use splitmix64.
     """
     interval, window = ("0", "0") if seed % 2 else ("400ms", "15s")
     settings = {"dimension": 8, "k": 8, "exclusion-limit": 20, "metric": METRICS[seed % len(METRICS)]}
     settings |= {"category-prefix": "lang:"} if seed % 4 >= 2 else {}
+    settings |= {"shard-hash": "splitmix64"} if seed % 5 in (1, 3) else {}
     settings |= {"snapshot-interval": interval, "window": window} | overrides
     return [f"--{name}={value}" for name, value in settings.items()]
 

@@ -24,6 +24,7 @@ class ClusterFixture : public testing::TestWithParam<int> {
                         .snapshot_interval = 0s};
     scenario_.config.erase_timeout = erase_timeout_;
     scenario_.config.shard_count = shard_count_;
+    scenario_.config.shard_hash = shard_hash_;
     scenario_.tuning.speed_test_hash_count = 1;
     scenario_.failure_domain_count = kNodeCount;
     scenario_.max_network_latency = scenario_.max_job_duration = 1ms;
@@ -143,6 +144,7 @@ class ClusterFixture : public testing::TestWithParam<int> {
   std::optional<simulation::Cluster> cluster_;
   std::chrono::milliseconds erase_timeout_ = ClusterConfig().erase_timeout;
   uint32_t shard_count_ = ClusterConfig().shard_count;
+  std::optional<ShardHash> shard_hash_;
   size_t coordinator_ = 0;
   uint64_t last_id_ = 0;
   uint64_t expected_mismatch_count_ = GetProbeCounts()["transfer_mismatch"];

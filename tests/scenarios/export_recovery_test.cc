@@ -2,6 +2,7 @@
 #include "base/hash.h"
 #include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
+#include "simulation/client.h"
 
 namespace snapknn::node::export_recovery_test {
 namespace {
@@ -19,10 +20,10 @@ class ExportRecoveryTest : public ClusterFixture {
   }
 
   void WriteItemsToFirstShard(size_t item_count) {
-    const uint32_t shard_count = GetStatus(0).GetValue().shard_count();
+    const ShardMap shard_map = simulation::CreateShardMap(GetStatus(0).GetValue());
     pb::WriteRequest write;
     while (write.item_ids().size() < item_count * sizeof(uint64_t)) {
-      if (GetShardIndex(++last_id_, shard_count) != 0) continue;
+      if (shard_map.GetShard(++last_id_) != 0) continue;
       AppendValue(*write.mutable_item_ids(), last_id_);
       AppendValue(*write.mutable_item_vectors(), static_cast<float>(last_id_));
     }

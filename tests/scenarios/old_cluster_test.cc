@@ -4,6 +4,7 @@
 #include "protocol/metadata.pb.h"
 #include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
+#include "simulation/client.h"
 
 namespace snapknn::node::old_cluster_test {
 namespace {
@@ -71,7 +72,7 @@ TEST_P(OldClusterTest, ShardHasOneRunWhileItsDeltasAreSmall) {
   for (const metadata::KeyValue& pair : metadata.GetEntries(metadata.GetVersion())) {
     if (pair.key.starts_with("delta_run/")) shards.insert(ParseMessage<pb::DeltaRun>(pair.value).shard());
   }
-  EXPECT_EQ(shards.count(GetShardIndex(first_id, GetStatus(0).GetValue().shard_count())), 1);
+  EXPECT_EQ(shards.count(simulation::CreateShardMap(GetStatus(0).GetValue()).GetShard(first_id)), 1);
 }
 
 TEST_P(OldClusterTest, CheckpointsSurviveTheEpochsOfAReplan) {

@@ -300,7 +300,13 @@ TEST_P(SegmentSafetyTest, DrainedNodeKeepsRunningWithTooLittleMemoryToJoin) {
   EXPECT_EQ(DescribeResult(LookUpUsers(machine)), "OK");
 }
 
-TEST_P(SegmentSafetyTest, FormerCoordinatorWithAnOldDiskIsReadyOnlyAfterTheRepair) {
+// The time of a repair follows the segment count, which depends on the shards of the few IDs.
+class RepairTimeTest : public SegmentSafetyTest {
+ protected:
+  RepairTimeTest() { shard_hash_ = ShardHash::kSplitMix64; }
+};
+
+TEST_P(RepairTimeTest, FormerCoordinatorWithAnOldDiskIsReadyOnlyAfterTheRepair) {
   const simulation::Disk::Image image = cluster_->GetDisk(coordinator_).GetImage();
   for (int index = 0; index < 20; ++index) ASSERT_LT(MeasureVisibilitySeconds(coordinator_), 10);
   cluster_->KillProcess(coordinator_);
@@ -486,6 +492,7 @@ TEST_P(SegmentSafetyTest, AcceptedDrainWaitsWhileTheMajorityNeedsTheNode) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SegmentSafetyTest, testing::Range(0, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, RepairTimeTest, testing::Range(0, 3));
 
 }  // namespace
 }  // namespace snapknn::node::segment_safety_test

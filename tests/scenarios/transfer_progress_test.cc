@@ -2,6 +2,7 @@
 #include "base/probe.h"
 #include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
+#include "simulation/client.h"
 
 namespace snapknn::node::transfer_progress_test {
 namespace {
@@ -52,11 +53,11 @@ TEST_P(TransferProgressTest, ExportOfManyDeltasWaitsForFewBackgroundJobs) {
   StartAllNodes();
   ASSERT_LT(MeasureTimeUntil([&] { return LookUpUsers(0).IsOk(); }), 1min);
   constexpr size_t kItemCount = 300;
-  const uint32_t shard_count = GetStatus(0).GetValue().shard_count();
+  const ShardMap shard_map = simulation::CreateShardMap(GetStatus(0).GetValue());
   pb::WriteRequest write;
   std::vector<uint64_t> item_ids;
   while (item_ids.size() < kItemCount) {
-    if (GetShardIndex(++last_id_, shard_count) != 0) continue;
+    if (shard_map.GetShard(++last_id_) != 0) continue;
     item_ids.push_back(last_id_);
     AppendValue(*write.mutable_item_vectors(), static_cast<float>(last_id_));
   }

@@ -177,6 +177,7 @@ Task<std::optional<pb::ClusterStatus>> Client::GetStatus(size_t machine) {
 }
 
 Task<std::optional<Error>> Client::ExportShard(size_t machine, pb::ExportRequest request) {
+  const ShardMap shard_map = CreateShardMap(last_status_);
   pb::ExportReply shard;
   do {
     Reply<pb::ExportReply> reply = co_await cluster_.CallNode<pb::ExportReply>(
@@ -196,7 +197,7 @@ Task<std::optional<Error>> Client::ExportShard(size_t machine, pb::ExportRequest
     if (request.cursor() != 0 && MixBits(request.cursor() + request.snapshot()) % 4 == 0)
       machine = cluster_.DrawMachine();
   } while (request.cursor() != 0);
-  history_.RecordExport(request, last_status_.shard_count(), std::move(shard));
+  history_.RecordExport(request, shard_map, std::move(shard));
   co_return std::nullopt;
 }
 

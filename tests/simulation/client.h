@@ -23,6 +23,11 @@ std::optional<T> UnwrapReply(std::string_view command, size_t machine, Reply<T> 
   return std::nullopt;
 }
 
+// `status` must have a shard count.
+inline ShardMap CreateShardMap(const pb::ClusterStatus& status) {
+  return ShardMap(ParseShardHash(status.shard_hash()), status.shard_count());
+}
+
 // Each method sends one request. An empty result means an error that the API allows for that request.
 class Client {
  public:

@@ -80,6 +80,7 @@ Task<bool> FeedWorkload::SearchItems(size_t machine) {
 Task<bool> FeedWorkload::ReadChanges(size_t machine) {
   const uint32_t shard_count = client_.GetLastStatus().shard_count();
   if (shard_count == 0) co_return false;
+  const ShardMap shard_map = CreateShardMap(client_.GetLastStatus());
   const uint32_t shard = random_.DrawIndex(shard_count);
   const auto next_snapshot = static_cast<int64_t>(history_.GetKnowledge().snapshot + 1);
   const uint64_t snapshot =
@@ -90,7 +91,7 @@ Task<bool> FeedWorkload::ReadChanges(size_t machine) {
   if (is_gone && cluster_.GetScheduler().GetTime() > kChangesRetention) co_return true;
   const std::optional<std::string> user_ids = UnwrapReply("changes", machine, reply);
   if (!user_ids) co_return false;
-  history_.RecordChanges(snapshot, shard, shard_count, CopyArray<uint64_t>(*user_ids));
+  history_.RecordChanges(snapshot, shard, shard_map, CopyArray<uint64_t>(*user_ids));
   if (!user_ids->empty()) CountProbe("client.changes_read");
   co_return true;
 }

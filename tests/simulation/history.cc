@@ -196,18 +196,18 @@ void History::RecordExportedOffsets(uint64_t snapshot, std::map<std::string, uin
 }
 
 // The first observation saves the lists of the previous snapshot for the second one.
-void History::RecordChanges(uint64_t snapshot, uint32_t shard, uint32_t shard_count,
+void History::RecordChanges(uint64_t snapshot, uint32_t shard, const ShardMap& shard_map,
                             std::vector<uint64_t> user_ids) {
   knowledge_.snapshot = std::max(knowledge_.snapshot, snapshot);
   std::ranges::sort(user_ids);
   const auto previous_lists = std::make_shared<std::optional<std::map<uint64_t, NeighborList>>>();
   AddObservation(snapshot - 1, [=, this](const Reference& reference, const pb::SnapshotRecord&) {
-    *previous_lists = ComputeShardLists(reference, shard, shard_count);
+    *previous_lists = ComputeShardLists(reference, shard, shard_map);
   });
   AddObservation(snapshot, [=, this](const Reference& reference, const pb::SnapshotRecord&) {
     if (!*previous_lists) return;  // A record can be missing after a metadata rollback.
     std::map<uint64_t, NeighborList> differences = **previous_lists;
-    for (const auto& [user_id, list] : ComputeShardLists(reference, shard, shard_count)) {
+    for (const auto& [user_id, list] : ComputeShardLists(reference, shard, shard_map)) {
       const auto [previous, is_new] = differences.emplace(user_id, list);
       if (!is_new && previous->second == list) differences.erase(previous);
     }
@@ -220,11 +220,12 @@ void History::RecordChanges(uint64_t snapshot, uint32_t shard, uint32_t shard_co
   });
 }
 
-void History::RecordExport(const pb::ExportRequest& request, uint32_t shard_count, pb::ExportReply reply) {
+void History::RecordExport(const pb::ExportRequest& request, const ShardMap& shard_map,
+                           pb::ExportReply reply) {
   knowledge_.snapshot = std::max(knowledge_.snapshot, request.snapshot());
   AddObservation(request.snapshot(),
                  [=, this, reply = std::move(reply)](const Reference& reference, const pb::SnapshotRecord&) {
-                   CheckExport(reference, request, shard_count, reply);
+                   CheckExport(reference, request, shard_map, reply);
                  });
 }
 
@@ -272,10 +273,10 @@ void History::CheckUserList(const Reference& reference, uint64_t user_id, Query 
 }
 
 std::map<uint64_t, NeighborList> History::ComputeShardLists(const Reference& reference, uint32_t shard,
-                                                            uint32_t shard_count) const {
+                                                            const ShardMap& shard_map) const {
   std::map<uint64_t, NeighborList> lists;
   for (const auto& [user_id, user] : reference.GetUsers()) {
-    if (GetShardIndex(user_id, shard_count) == shard)
+    if (shard_map.GetShard(user_id) == shard)
       lists[user_id] =
           reference.ComputeList({user.vector, scenario_.config.k, user.excluded_ids, {}, {user.filter}});
   }
@@ -305,8 +306,8 @@ void History::CheckSearch(const Reference& reference, const node::SearchRequest&
   }
 }
 
-void History::CheckExport(const Reference& reference, const pb::ExportRequest& request, uint32_t shard_count,
-                          const pb::ExportReply& reply) const {
+void History::CheckExport(const Reference& reference, const pb::ExportRequest& request,
+                          const ShardMap& shard_map, const pb::ExportReply& reply) const {
   const auto get_row = [](std::string_view rows, size_t row, size_t row_bytes) {
     return std::string(rows.substr(std::min(row * row_bytes, rows.size()), row_bytes));
   };
@@ -315,7 +316,7 @@ void History::CheckExport(const Reference& reference, const pb::ExportRequest& r
     std::ranges::sort(ids);
     std::vector<uint64_t> expected;
     for (const auto& [id, row] : all_rows) {
-      if (GetShardIndex(id, shard_count) == request.shard()) expected.push_back(id);
+      if (shard_map.GetShard(id) == request.shard()) expected.push_back(id);
     }
     RequireThat(ids == expected, "shard {} exports {} {}, expected {}", request.shard(), name, ids, expected);
   };

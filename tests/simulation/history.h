@@ -45,8 +45,9 @@ class History {
                     Reply<node::LookupReply> reply);
   void RecordSearch(const node::SearchRequest& request, const Knowledge& before, node::LookupReply reply);
   void RecordExportedOffsets(uint64_t snapshot, std::map<std::string, uint64_t> offsets);
-  void RecordChanges(uint64_t snapshot, uint32_t shard, uint32_t shard_count, std::vector<uint64_t> user_ids);
-  void RecordExport(const pb::ExportRequest& request, uint32_t shard_count, pb::ExportReply reply);
+  void RecordChanges(uint64_t snapshot, uint32_t shard, const ShardMap& shard_map,
+                     std::vector<uint64_t> user_ids);
+  void RecordExport(const pb::ExportRequest& request, const ShardMap& shard_map, pb::ExportReply reply);
   // Requires that `reply` shows `snapshot`: no write may follow that snapshot's cutoff.
   void RecordInspection(uint64_t snapshot, const pb::InspectRequest& request, pb::InspectReply reply);
 
@@ -72,10 +73,10 @@ class History {
   void CheckUserList(const Reference& reference, uint64_t user_id, Query query,
                      const node::LookupEntry& entry, bool has_scores) const;
   std::map<uint64_t, NeighborList> ComputeShardLists(const Reference& reference, uint32_t shard,
-                                                     uint32_t shard_count) const;
+                                                     const ShardMap& shard_map) const;
   void CheckSearch(const Reference& reference, const node::SearchRequest& request,
                    const node::LookupEntry& entry) const;
-  void CheckExport(const Reference& reference, const pb::ExportRequest& request, uint32_t shard_count,
+  void CheckExport(const Reference& reference, const pb::ExportRequest& request, const ShardMap& shard_map,
                    const pb::ExportReply& reply) const;
   // `record` is of the first recorded snapshot that contains the write at `position`.
   void CheckWindow(uint64_t position, const pb::SnapshotRecord& record) const;

@@ -97,9 +97,9 @@ TEST_F(HistoryTest, RejectsAListWithAnExcludedItem) {
 TEST_F(HistoryTest, RejectsChangesThatListAnUnchangedUser) {
   record_.set_snapshot(2);
   history_.RecordSnapshot(record_);
-  history_.RecordChanges(2, 0, 1, {});
+  history_.RecordChanges(2, 0, ShardMap(), {});
   EXPECT_NO_THROW(history_.CheckContents());
-  history_.RecordChanges(2, 0, 1, {7});
+  history_.RecordChanges(2, 0, ShardMap(), {7});
   EXPECT_THROW(history_.CheckContents(), Violation);
 }
 

@@ -173,6 +173,7 @@ Scenario DrawScenario(Random& random) {
   }
   scenario.starts_with_previous_release =
       random.DrawBool(scenario.faults.contains(Fault::kUpgrade) ? 0.5 : 0.05);
+  if (random.DrawBool(0.3)) scenario.config.shard_hash = ShardHash::kSplitMix64;
   return scenario;
 }
 
@@ -193,6 +194,7 @@ std::string DescribeScenario(const Scenario& scenario) {
       scenario.item_id_count, tuning.max_direct_node_count, tuning.round_bytes_per_node,
       tuning.searches_per_round, tuning.max_checkpoint_age, scenario.max_cache_bytes, config.exclusion_limit);
   if (scenario.has_labels) text.insert(0, "labels ");
+  if (config.shard_hash) text.insert(0, fmt::format("{} ", GetShardHashName(*config.shard_hash)));
   if (scenario.starts_with_previous_release) text.insert(0, "previous_release ");
   for (const Fault fault : scenario.faults) text += fmt::format(" {}", GetFaultName(fault));
   return text;

@@ -73,10 +73,10 @@ def test_token_applies_a_write_once(client):
 def test_shard_index_matches_the_server(empty_cluster, client):
     user_ids = [*range(19), 2**64 - 1]
     client.wait_until_visible(client.upsert_users(user_ids, USERS))
-    connection, shard_count = empty_cluster.connect(), client.get_status()["shard_count"]
+    connection, status = empty_cluster.connect(), client.get_status()
     for user_id in user_ids:
         assert parse_record(connection.execute("KNN.USER", user_id))["shard"] == get_shard_index(
-            user_id, shard_count
+            user_id, status["shard_count"], status["shard_hash"]
         )
 
 

@@ -51,7 +51,7 @@ class SlidingWindow {
     std::vector<engine::ItemChanges> changes(shard_count_);
     ByShard<Posting> entries(shard_count_);
     for (const uint64_t end_id = next_id_ + count; next_id_ < end_id; ++next_id_) {
-      changes[GetShardIndex(next_id_, shard_count_)].inserted.AddRow(next_id_, std::array{0.0F},
+      changes[GetHashBucket(next_id_, shard_count_)].inserted.AddRow(next_id_, std::array{0.0F},
                                                                      {GetExpireTime(next_id_)});
       VisitLists(next_id_,
                  [&](uint32_t shard, uint32_t slot) { entries[shard].push_back({slot, next_id_}); });
@@ -73,7 +73,7 @@ class SlidingWindow {
     ByShard<uint64_t> removed_ids(shard_count_);
     std::vector<size_t> expected_counts(shard_count_);
     for (const uint64_t end_id = first_id_ + count; first_id_ < end_id; ++first_id_) {
-      removed_ids[GetShardIndex(first_id_, shard_count_)].push_back(first_id_);
+      removed_ids[GetHashBucket(first_id_, shard_count_)].push_back(first_id_);
       VisitLists(first_id_, [&](uint32_t shard, uint32_t) { ++expected_counts[shard]; });
     }
     ByShard<Posting> entries;

@@ -87,7 +87,7 @@ uint64_t RunMatchPhase(std::string_view name, const DataSet& data, std::span<con
   for (const Group& group : groups) {
     std::vector<Balls> members(group.size);
     for (size_t row = 0; row < group.balls.ids.size(); ++row) {
-      CopyBall(group.balls, row, members[GetShardIndex(group.balls.ids[row], group.size)]);
+      CopyBall(group.balls, row, members[GetHashBucket(group.balls.ids[row], group.size)]);
     }
     for (const Balls& balls : members) {
       index::BallIndex index(data.space);

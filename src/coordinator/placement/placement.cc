@@ -145,6 +145,7 @@ pb::Schema CreateSchema(const ClusterConfig& config) {
   schema.set_metric(static_cast<uint32_t>(config.space.metric));
   schema.set_window_ms(config.window.count());
   schema.set_exclusion_limit(config.exclusion_limit);
+  if (config.shard_hash) schema.set_shard_hash(static_cast<uint32_t>(*config.shard_hash));
   schema.set_shard_count(config.shard_count > 0 ? config.shard_count
                                                 : std::clamp(32 * config.node_count, 64U,
                                                              4096 / config.node_count * config.node_count));
@@ -163,11 +164,24 @@ void CheckSchema(const pb::Schema& given, const pb::Schema& stored) {
   check_value("--window in ms", given.window_ms(), stored.window_ms());
   check_value("--exclusion-limit", given.exclusion_limit(),
               stored.exclusion_limit() == 0 ? ClusterConfig().exclusion_limit : stored.exclusion_limit());
+  if (stored.has_shard_hash()) CheckShardHash(given, stored);
 }
 
-pb::Placement CreatePlacement(const ClusterConfig& config) {
+void CheckShardHash(const pb::Schema& given, const pb::Schema& stored) {
+  if (!given.has_shard_hash() || given.shard_hash() == stored.shard_hash()) return;
+  throw Error(ErrorCode::kInvalid, "--shard-hash is {}, but the cluster has {}",
+              GetShardHashName(static_cast<ShardHash>(given.shard_hash())),
+              GetShardHashName(static_cast<ShardHash>(stored.shard_hash())));
+}
+
+pb::Placement CreatePlacement(const ClusterConfig& config, uint32_t cluster_version) {
   pb::Placement placement;
-  const pb::Schema& schema = *placement.mutable_schema() = CreateSchema(config);
+  pb::Schema& schema = *placement.mutable_schema() = CreateSchema(config);
+  if (cluster_version < kClusterVersion8) {
+    schema.clear_shard_hash();
+  } else if (!schema.has_shard_hash()) {
+    schema.set_shard_hash(static_cast<uint32_t>(GetDefaultShardHash(schema.shard_count())));
+  }
   placement.mutable_primaries()->Resize(static_cast<int>(schema.shard_count()), rpc::kNoNode);
   placement.mutable_backups()->Resize(static_cast<int>(schema.shard_count()), rpc::kNoNode);
   return placement;

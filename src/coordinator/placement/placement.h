@@ -6,6 +6,7 @@
 #include "coordinator/models/node_usage.h"
 #include "protocol/cluster_config.h"
 #include "protocol/metadata.pb.h"
+#include "protocol/release.h"
 
 namespace snapknn::coordinator {
 
@@ -13,9 +14,11 @@ pb::Schema CreateSchema(const ClusterConfig& config);
 // Throws Error(kInvalid) if `given` differs from `stored` in a setting that is fixed for a cluster's
 // lifetime.
 void CheckSchema(const pb::Schema& given, const pb::Schema& stored);
+// Checks only the shard hash, which CheckSchema skips unless both schemas have one.
+void CheckShardHash(const pb::Schema& given, const pb::Schema& stored);
 
 // Returns the first placement of a cluster, without members.
-pb::Placement CreatePlacement(const ClusterConfig& config);
+pb::Placement CreatePlacement(const ClusterConfig& config, uint32_t cluster_version = kClusterVersion8);
 
 // Makes exactly the processes in `responsive` live, adding those that are no members yet.
 void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive);

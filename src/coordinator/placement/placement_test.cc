@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -60,6 +61,42 @@ TEST(PlacementTest, NewProcessGetsNoShardsIfTheOthersHoldMoreWithoutIt) {
   EXPECT_GT(count_shards(100'000'000, 50e6, true), 0);
   EXPECT_GT(count_shards(100'000'000, 200e6, false), 0);
   EXPECT_GT(count_shards(900'000'000, 5e9, true), 0);
+}
+
+// Returns the largest count of hash slots of which a node is the primary, relative to the mean.
+double ComputeSlotImbalance(const pb::Placement& placement) {
+  const ShardMap shard_map(ShardHash::kCrc16, placement.primaries_size());
+  std::map<uint32_t, uint32_t> slot_counts;
+  for (uint32_t shard = 0; const uint32_t node : placement.primaries()) {
+    slot_counts[node] += shard_map.GetFirstSlot(shard + 1) - shard_map.GetFirstSlot(shard);
+    ++shard;
+  }
+  return 1.0 * std::ranges::max(slot_counts | std::views::values) * slot_counts.size() / kHashSlotCount;
+}
+
+TEST(PlacementTest, NodesGetEqualSlotCountsAlthoughShardsDiffer) {
+  for (const uint32_t node_count : {3, 12, 63, 73, 100, 127, 250, 1000}) {
+    const std::vector<pb::Member> members = CreateMembers(node_count + 1, node_count + 1);
+    pb::Placement placement = CreatePlacement({.node_count = node_count});
+    for (const uint32_t live_count : {node_count, node_count + 1}) {
+      SetLiveMembers(placement, std::span(members).first(live_count));
+      AssignShards(placement);
+      EXPECT_LT(ComputeSlotImbalance(placement), 1.04) << live_count << " of " << node_count << " nodes";
+    }
+  }
+}
+
+TEST(PlacementTest, OnlyNewClustersOfVersion8DefaultToCrc16) {
+  const pb::Schema crc16 = CreateSchema({.shard_hash = ShardHash::kCrc16});
+  const pb::Schema splitmix64 = CreateSchema({.shard_hash = ShardHash::kSplitMix64});
+  EXPECT_THROW(CheckSchema(splitmix64, CreatePlacement({}).schema()), Error);
+  EXPECT_NO_THROW(CheckSchema(crc16, CreatePlacement({}).schema()));
+  for (const pb::Placement& placement : {CreatePlacement({.shard_hash = ShardHash::kCrc16}, 7),
+                                         CreatePlacement({.shard_count = kHashSlotCount + 1})}) {
+    EXPECT_THROW(CheckShardHash(crc16, placement.schema()), Error);
+    EXPECT_NO_THROW(CheckShardHash(splitmix64, placement.schema()));
+    EXPECT_NO_THROW(CheckShardHash(CreateSchema({}), placement.schema()));
+  }
 }
 
 TEST(PlacementTest, FollowsFailuresReturnsAndDrains) {

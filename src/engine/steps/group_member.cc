@@ -189,7 +189,7 @@ void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self,
   std::erase_if(regions_, [&](const auto& entry) { return !roles.contains(entry.first); });
   for (const auto& [key, region_roles] : roles) {
     RegionPartitions& region =
-        regions_.try_emplace(key, space_, topology.GetShardCount(), cache_, tuning_).first->second;
+        regions_.try_emplace(key, space_, topology.GetShardMap(), cache_, tuning_).first->second;
     region.SetRoles(region_roles);
     for (uint32_t shard = 0; shard < topology.GetShardCount(); ++shard) {
       const Role role = region_roles[shard];

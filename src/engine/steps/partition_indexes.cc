@@ -2,10 +2,11 @@
 
 namespace snapknn::engine {
 
-PartitionIndexes::PartitionIndexes(Space space, uint32_t shard_count, row_store::RowCache& cache,
+PartitionIndexes::PartitionIndexes(Space space, const ShardMap& shard_map, row_store::RowCache& cache,
                                    const IndexTuning& tuning)
-    : item_digests_(shard_count),
-      ball_digests_(shard_count),
+    : shard_map_(shard_map),
+      item_digests_(shard_map.GetShardCount()),
+      ball_digests_(shard_map.GetShardCount()),
       items_(space, cache, tuning, std::bind_front(&PartitionIndexes::RecordItemChange, this)),
       balls_(space, cache, tuning, items_, std::bind_front(&PartitionIndexes::RecordBallChange, this)) {}
 

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "base/shard_map.h"
 #include "engine/rows/row_digest.h"
 #include "index/categorized_ball_index.h"
 
@@ -13,7 +14,8 @@ class PartitionIndexes {
  public:
   using ShardPredicate = absl::FunctionRef<bool(uint32_t shard)>;
 
-  PartitionIndexes(Space space, uint32_t shard_count, row_store::RowCache& cache, const IndexTuning& tuning);
+  PartitionIndexes(Space space, const ShardMap& shard_map, row_store::RowCache& cache,
+                   const IndexTuning& tuning);
 
   index::CategorizedItemIndex& GetItems() { return items_; }
   const index::CategorizedItemIndex& GetItems() const { return items_; }
@@ -44,12 +46,13 @@ class PartitionIndexes {
     std::atomic<uint64_t> checksum = 0;
   };
 
-  uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, item_digests_.size()); }
+  uint32_t GetShard(uint64_t id) const { return shard_map_.GetShard(id); }
   void RecordItemChange(uint64_t id, index::ViewSet old_views, index::ViewSet views,
                         index::RowChecksum checksum);
   void RecordBallChange(uint64_t id, index::ViewSet old_views, index::ViewSet views,
                         index::RowChecksum checksum);
 
+  ShardMap shard_map_;
   // The index is the shard.
   std::vector<AtomicDigest> item_digests_;
   std::vector<AtomicDigest> ball_digests_;

@@ -39,7 +39,7 @@ class RegionConditioningTest : public testing::Test {
   std::vector<float> items_;
   const std::vector<Neighbor> bounds_ = std::vector(kRowCount, Neighbor{-40, 0});
   ParallelRunner runner_;
-  RegionPartitions region_{kSpace, 1, row_store::GetUnlimitedRowCache(), {}};
+  RegionPartitions region_{kSpace, ShardMap(), row_store::GetUnlimitedRowCache(), {}};
 };
 
 TEST_F(RegionConditioningTest, FirstMatchAfterTheInitialJoinReadsNoVector) {

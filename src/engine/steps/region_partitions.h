@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "base/hash.h"
+#include "base/shard_map.h"
 #include "engine/rows/row_batch.h"
 #include "engine/steps/partition_indexes.h"
 #include "index/index_image.h"
@@ -23,9 +23,10 @@ class RegionPartitions {
  public:
   enum class Role : uint8_t { kNone, kIncoming, kOwner };
 
-  RegionPartitions(Space space, uint32_t shard_count, row_store::RowCache& cache, const IndexTuning& tuning)
-      : partitions_(shard_count) {
-    indexes_.push_back(std::make_unique<PartitionIndexes>(space, shard_count, cache, tuning));
+  RegionPartitions(Space space, const ShardMap& shard_map, row_store::RowCache& cache,
+                   const IndexTuning& tuning)
+      : shard_map_(shard_map), partitions_(shard_map.GetShardCount()) {
+    indexes_.push_back(std::make_unique<PartitionIndexes>(space, shard_map, cache, tuning));
   }
 
   auto GetIndexes() const {
@@ -109,10 +110,11 @@ class RegionPartitions {
     Content content = Content::kEmpty;
   };
 
-  uint32_t GetShard(uint64_t id) const { return GetShardIndex(id, partitions_.size()); }
+  uint32_t GetShard(uint64_t id) const { return shard_map_.GetShard(id); }
   const Partition& GetPartition(uint64_t id) const { return partitions_[GetShard(id)]; }
   uint64_t CountBalls(uint32_t shard) const;
 
+  ShardMap shard_map_;
   std::vector<std::unique_ptr<PartitionIndexes>> indexes_;
   std::vector<Partition> partitions_;                      // The index is the shard.
   std::unique_ptr<index::IndexImageWriter> image_writer_;  // It refers to the first indexes.

@@ -19,7 +19,7 @@ class RegionPartitionsTest : public testing::Test {
       const float coordinate = id % 4 == 0 ? 0 : static_cast<float>(id);
       items_.AddRow(id, {&coordinate, 1}, index::ItemVersion::kPublished);
       balls_.AddRow(id, {&coordinate, 1}, {1, 0});
-      ++shard_sizes_[GetShardIndex(id, kShardCount)];
+      ++shard_sizes_[shard_map_.GetShard(id)];
     }
     SetRoles(Role::kOwner, Role::kOwner);
     InsertAllRows();
@@ -35,7 +35,8 @@ class RegionPartitionsTest : public testing::Test {
 
   row_store::RowCache cache_;
   ParallelRunner runner_;
-  RegionPartitions region_{kSpace, kShardCount, cache_, {}};
+  const ShardMap shard_map_{ShardHash::kSplitMix64, kShardCount};
+  RegionPartitions region_{kSpace, shard_map_, cache_, {}};
   Rows<index::ItemVersion> items_;
   BallRows balls_;
   std::array<size_t, kShardCount> shard_sizes_{};
@@ -84,10 +85,10 @@ TEST_F(RegionPartitionsTest, DigestsFollowEveryChange) {
   const auto expect_current_digests = [&] {
     std::array<RowDigest, kShardCount> digests{};
     region_.GetItems().VisitEntries([&](uint64_t id, index::ViewSet views, index::RowChecksum checksum) {
-      digests[GetShardIndex(id, kShardCount)].AddItem(id, views, checksum);
+      digests[shard_map_.GetShard(id)].AddItem(id, views, checksum);
     });
     region_.GetBalls().VisitEntries([&](uint64_t id, index::ViewSet, index::RowChecksum checksum) {
-      digests[GetShardIndex(id, kShardCount)].AddBall(id, checksum);
+      digests[shard_map_.GetShard(id)].AddBall(id, checksum);
     });
     for (uint32_t shard = 0; shard < kShardCount; ++shard)
       EXPECT_EQ(region_.GetDigest(shard), digests[shard]);
@@ -114,7 +115,7 @@ TEST_F(RegionPartitionsTest, DigestsFollowEveryChange) {
 TEST_F(RegionPartitionsTest, AdoptedRowsAreMergedInBoundedSteps) {
   constexpr size_t kMaxCount = 100;
   const std::array digests{region_.GetDigest(0), region_.GetDigest(1)};
-  RegionPartitions source(kSpace, kShardCount, cache_, {});
+  RegionPartitions source(kSpace, shard_map_, cache_, {});
   const RowBatch<index::ItemVersion> items{items_.GetSpan()};
   const RowBatch<Neighbor> balls{balls_.GetSpan()};
   source.InsertPage({&items, 1}, {&balls, 1}, 0, runner_);

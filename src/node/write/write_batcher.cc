@@ -30,21 +30,21 @@ pb::WriteSummary CountRows(const pb::WriteRequest& request) {
 }
 
 // Returns how many of `item_ids` are outside the shard that has most of them. Few IDs count as one shard's.
-size_t CountItemsOutsideFullestShard(std::string_view item_ids, uint32_t shard_count) {
+size_t CountItemsOutsideFullestShard(std::string_view item_ids, const ShardMap& shard_map) {
   constexpr size_t kMinItemCount = 64;
   const size_t item_count = item_ids.size() / sizeof(uint64_t);
   if (item_count < kMinItemCount) return 0;
-  std::vector<uint32_t> item_counts(shard_count);
+  std::vector<uint32_t> item_counts(shard_map.GetShardCount());
   for (size_t row = 0; row < item_count; ++row)
-    ++item_counts[GetShardIndex(LoadValue<uint64_t>(item_ids, row), shard_count)];
+    ++item_counts[shard_map.GetShard(LoadValue<uint64_t>(item_ids, row))];
   return item_count - std::ranges::max(item_counts);
 }
 
 // `request` must be valid.
-pb::WriteSummary SummarizeWrite(const pb::WriteRequest& request, uint32_t shard_count) {
+pb::WriteSummary SummarizeWrite(const pb::WriteRequest& request, const ShardMap& shard_map) {
   pb::WriteSummary summary = CountRows(request);
   summary.set_max_shard_item_count(summary.item_count() -
-                                   CountItemsOutsideFullestShard(request.item_ids(), shard_count));
+                                   CountItemsOutsideFullestShard(request.item_ids(), shard_map));
   if (request.has_token()) AppendValue(*summary.mutable_token(), CreateTokenRecord(request, 0));
   if (request.has_source()) *summary.mutable_source() = request.source();
   summary.set_removal_count(request.expired_item_ids().size() / sizeof(uint64_t));
@@ -144,7 +144,7 @@ void WriteBatcher::StartBatches() {
   }
 }
 
-std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes, uint32_t shard_count,
+std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes, const ShardMap& shard_map,
                                       pb::CommitBatchRequest& commit) const {
   size_t byte_count = 0;
   for (const PendingWrite& write : writes) byte_count += write.byte_count;
@@ -157,7 +157,7 @@ std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes, uint32_
       write.validation_error = error;
       continue;
     }
-    *commit.add_writes() = SummarizeWrite(write.request, shard_count);
+    *commit.add_writes() = SummarizeWrite(write.request, shard_map);
     NormalizeExpireTimes(write.request);
     MoveIntoBatch(std::move(write.request), batch);
   }
@@ -219,8 +219,8 @@ Task<> WriteBatcher::RunBatch(std::vector<PendingWrite> writes, uint64_t batch_n
   commit.set_writer(writer_id_);
   refusable_batches_[batch_number] = writes;
   std::string batch;
-  const uint32_t shard_count = engine_.GetTopology() ? engine_.GetTopology()->GetShardCount() : 1;
-  co_await RunJob(runtime_, Pool::kStorage, [&] { batch = EncodeBatch(writes, shard_count, commit); });
+  const ShardMap shard_map = engine_.GetTopology() ? engine_.GetTopology()->GetShardMap() : ShardMap();
+  co_await RunJob(runtime_, Pool::kStorage, [&] { batch = EncodeBatch(writes, shard_map, commit); });
   Result<pb::StoredSegment> stored = Error(ErrorCode::kInvalid, "the batch has no valid request");
   if (!commit.writes().empty()) stored = co_await CatchError(StoreBatch(std::move(batch)));
 

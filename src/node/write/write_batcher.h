@@ -35,7 +35,7 @@ class WriteBatcher {
   void EnqueueWrite(PendingWrite write);
   void StartBatches();
   Task<> RunBatch(std::vector<PendingWrite> writes, uint64_t batch_number);
-  std::string EncodeBatch(std::vector<PendingWrite>& writes, uint32_t shard_count,
+  std::string EncodeBatch(std::vector<PendingWrite>& writes, const ShardMap& shard_map,
                           pb::CommitBatchRequest& commit) const;
   Task<pb::StoredSegment> StoreBatch(std::string batch);
   Task<pb::CommitBatchReply> SendCommit(const std::vector<PendingWrite>& writes,

@@ -258,12 +258,13 @@ void RespConnection::RunStatus(Arguments arguments) {
       });
 }
 
-void RespConnection::RunNodes(Arguments) {
+void RespConnection::RunNodes(Arguments arguments) {
+  const bool with_hash = !arguments.empty() && IsKeyword(arguments[0], "WITHHASH");
   const pb::RoutingTable table = front_end_.service.GetRoutingTable();
   if (table.endpoints().empty())
     throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
   Reply([&](RespWriter& writer) {
-    writer.BeginArray(3);
+    writer.BeginArray(3 + with_hash);
     writer.WriteInteger(static_cast<int64_t>(table.epoch()));
     writer.BeginArray(table.endpoints_size());
     for (const std::string& endpoint : table.endpoints()) writer.WriteBulk(endpoint);
@@ -272,6 +273,7 @@ void RespConnection::RunNodes(Arguments) {
       writer.BeginArray(shard.endpoint_indices_size());
       for (const uint32_t index : shard.endpoint_indices()) writer.WriteInteger(index);
     }
+    if (with_hash) writer.WriteBulk(GetShardHashName(static_cast<ShardHash>(table.shard_hash())));
   });
 }
 

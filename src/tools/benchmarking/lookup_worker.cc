@@ -28,6 +28,10 @@ constexpr auto kLookupSilenceTimeout = 2s;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 200ms;
 
+ShardMap CreateShardMap(const pb::RoutingTable& table) {
+  return ShardMap(static_cast<ShardHash>(table.shard_hash()), table.shards_size());
+}
+
 }  // namespace
 
 struct LookupWorker::Link {
@@ -46,6 +50,7 @@ LookupWorker::LookupWorker(client::ClientOptions connection, const LookupOptions
       options_(options),
       newest_snapshot_(newest_snapshot),
       table_(std::move(table)),
+      shard_map_(CreateShardMap(table_)),
       random_(options.seed) {
   StartTask(GenerateLookups());
   thread_ = std::jthread([this] {
@@ -57,7 +62,10 @@ LookupWorker::LookupWorker(client::ClientOptions connection, const LookupOptions
 LookupWorker::~LookupWorker() { event_loop_.stop(); }
 
 void LookupWorker::SetRoutingTable(pb::RoutingTable table) {
-  boost::asio::post(event_loop_, [this, table = std::move(table)]() mutable { table_ = std::move(table); });
+  boost::asio::post(event_loop_, [this, table = std::move(table)]() mutable {
+    table_ = std::move(table);
+    shard_map_ = CreateShardMap(table_);
+  });
 }
 
 LatencyHistogram LookupWorker::TakeLatencies() {
@@ -109,8 +117,7 @@ bool LookupWorker::IsOwnLookup(const Lookup& lookup) const {
   // With few nodes, some workers would get no lookups.
   if (table_.shards_size() > 0 &&
       std::cmp_greater_equal(table_.endpoints_size(), 2 * options_.worker_count)) {
-    const auto& owners =
-        table_.shards(GetShardIndex(lookup.user_id, table_.shards_size())).endpoint_indices();
+    const auto& owners = table_.shards(shard_map_.GetShard(lookup.user_id)).endpoint_indices();
     key = owners[static_cast<int>(key % owners.size())];
   } else {
     key = MixBits(key);
@@ -121,8 +128,7 @@ bool LookupWorker::IsOwnLookup(const Lookup& lookup) const {
 void LookupWorker::QueueLookup(Lookup lookup, Clock::time_point now) {
   Link* link = nullptr;
   if (table_.shards_size() > 0) {
-    const auto& owners =
-        table_.shards(GetShardIndex(lookup.user_id, table_.shards_size())).endpoint_indices();
+    const auto& owners = table_.shards(shard_map_.GetShard(lookup.user_id)).endpoint_indices();
     for (int index = 0; index < owners.size() && link == nullptr; ++index) {
       link = GetLink(table_.endpoints(owners[(lookup.copy_choice + index) % owners.size()]), now);
     }

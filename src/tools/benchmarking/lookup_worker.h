@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "base/async.h"
+#include "base/shard_map.h"
 #include "protocol/api.pb.h"
 #include "tools/benchmarking/latency_histogram.h"
 #include "tools/benchmarking/timing.h"
@@ -83,6 +84,7 @@ class LookupWorker {
 
   // Used only on the event loop.
   pb::RoutingTable table_;
+  ShardMap shard_map_;  // Of table_.
   std::mt19937_64 random_;
   absl::flat_hash_map<std::string, std::shared_ptr<Link>> links_;  // By endpoint.
   std::multimap<Clock::time_point, Lookup> retries_;

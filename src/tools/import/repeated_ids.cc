@@ -41,7 +41,7 @@ void MarkRowsOfPass(std::span<ChunkDigest> chunks, uint32_t pass, uint32_t pass_
     ChunkDigest& chunk = chunks[index];
     if (chunk.path != chunks[file_index].path) file_index = index;
     for (size_t row = chunk.ids.size(); row-- > 0;) {
-      if (GetShardIndex(chunk.ids[row], pass_count) != pass) continue;
+      if (GetHashBucket(chunk.ids[row], pass_count) != pass) continue;
       const LaterRow current{file_index, chunk.row_hashes.empty() ? 0 : chunk.row_hashes[row]};
       const auto [entry, is_new] = later_rows.try_emplace(chunk.ids[row], current);
       chunk.is_superseded[row] = !is_new;

@@ -23,8 +23,9 @@ namespace fs = std::filesystem;
 constexpr uint32_t kDefaultNodeCount = 3;
 constexpr uint32_t kMetadataMemberCount = 3;
 constexpr size_t kEndpointsPerProcess = 3;
-constexpr std::array<std::string_view, 6> kFixedSettings{"--dimension", "--k",           "--metric",
-                                                         "--window",    "--shard-count", "--exclusion-limit"};
+constexpr const char* kShardHashFlag = "--shard-hash";
+constexpr std::array<std::string_view, 7> kFixedSettings{
+    "--dimension", "--k", "--metric", "--window", "--shard-count", "--exclusion-limit", kShardHashFlag};
 constexpr const char* kFailureTimeoutFlag = "--failure-timeout";
 constexpr const char* kMemoryLimitFlag = "--memory-limit";
 constexpr const char* kDiskLimitFlag = "--disk-limit";
@@ -64,6 +65,10 @@ ClusterFile CreateSettings(const LaunchOptions& options) {
   const auto failure_timeout = ClusterConfig().failure_timeout * GetTimeoutFactor(cluster.node_count);
   cluster.settings.emplace(kFailureTimeoutFlag, fmt::format("{}s", failure_timeout / 1s));
   cluster.settings.merge(ParseSettings(options.default_config_arguments));
+  const auto shard_count = cluster.settings.find("--shard-count");
+  cluster.settings.emplace(kShardHashFlag,
+                           GetShardHashName(GetDefaultShardHash(
+                               shard_count == cluster.settings.end() ? 0 : std::stoul(shard_count->second))));
   return cluster;
 }
 
@@ -82,6 +87,11 @@ ClusterFile UpdateSettings(const fs::path& directory, const LaunchOptions& optio
   // A cluster of an earlier version lacks the newer settings.
   cluster.settings.merge(ParseSettings(options.default_config_arguments));
   for (const auto& [flag, value] : GetGivenSettings(options)) {
+    // Release 0.6 has only this hash, and would refuse the flag after a rollback.
+    if (flag == kShardHashFlag && !cluster.settings.contains(flag)) {
+      require_change(flag, value, GetShardHashName(ShardHash::kSplitMix64));
+      continue;
+    }
     require_change(flag, value, cluster.settings[flag]);
     cluster.settings[flag] = value;
   }

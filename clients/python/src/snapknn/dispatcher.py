@@ -173,7 +173,7 @@ class Dispatcher:
         self._table_expire_time = time.monotonic() + _ROUTING_TABLE_LIFETIME
         if self._use_routing:
             with contextlib.suppress(TransientError, SnapknnError):
-                reply = self._pool.send_command(endpoint, ["KNN.NODES"], self._routing_timeout)
+                reply = self._pool.send_command(endpoint, ["KNN.NODES", "WITHHASH"], self._routing_timeout)
                 table = parse_routing_table(reply, self._seed_endpoints)
                 if table.endpoints:
                     self._table = table

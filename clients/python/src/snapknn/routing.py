@@ -1,5 +1,6 @@
 """Which nodes hold a user. Any node answers any command, so a stale table costs only an extra hop."""
 
+import binascii
 import json
 import os
 from collections.abc import Sequence
@@ -10,10 +11,15 @@ from typing import Any
 from snapknn.errors import InvalidError
 
 _MASK = 2**64 - 1
+_SLOT_COUNT = 16384
 
 
-def get_shard_index(user_id: int, shard_count: int) -> int:
-    """Equals GetShardIndex of src/base/hash.h."""
+def get_shard_index(user_id: int, shard_count: int, shard_hash: str = "splitmix64") -> int:
+    """Equals ShardMap::GetShard of src/base/shard_map.h."""
+    if shard_hash == "crc16":
+        slot = binascii.crc_hqx(b"%d" % user_id, 0) % _SLOT_COUNT
+        short_length, long_count = divmod(_SLOT_COUNT, shard_count)
+        return min(slot // short_length, (slot + shard_count - long_count) // (short_length + 1))
     value = ((user_id ^ (user_id >> 30)) * 0xBF58476D1CE4E5B9) & _MASK
     value = ((value ^ (value >> 27)) * 0x94D049BB133111EB) & _MASK
     return (((value ^ (value >> 31)) >> 32) * shard_count) >> 32
@@ -41,15 +47,16 @@ def split_endpoint(endpoint: str) -> tuple[str, int]:
 class RoutingTable:
     endpoints: Sequence[str] = ()
     shard_owners: Sequence[Sequence[str]] = ()
+    shard_hash: str = "splitmix64"
 
     def get_owners(self, user_id: int) -> Sequence[str]:
-        return (
-            self.shard_owners[get_shard_index(user_id, len(self.shard_owners))] if self.shard_owners else ()
-        )
+        if not self.shard_owners:
+            return ()
+        return self.shard_owners[get_shard_index(user_id, len(self.shard_owners), self.shard_hash)]
 
 
 def parse_routing_table(reply: list[Any], seed_endpoints: Sequence[str]) -> RoutingTable:
-    """Converts the reply to KNN.NODES.
+    """Converts the reply to KNN.NODES WITHHASH, from which release 0.6 omits the hash.
 
     Returns an empty table if it lists loopback addresses but none of `seed_endpoints`. The client is then
     behind a tunnel or a proxy, and on its own host those addresses may belong to another cluster.
@@ -59,7 +66,8 @@ def parse_routing_table(reply: list[Any], seed_endpoints: Sequence[str]) -> Rout
         seed_ports = {split_endpoint(seed)[1] for seed in seed_endpoints if _is_loopback(seed)}
         if seed_ports.isdisjoint(split_endpoint(endpoint)[1] for endpoint in endpoints):
             return RoutingTable()
-    return RoutingTable(endpoints, [[endpoints[index] for index in indices] for indices in reply[2]])
+    shard_owners = [[endpoints[index] for index in indices] for indices in reply[2]]
+    return RoutingTable(endpoints, shard_owners, reply[3].decode() if len(reply) > 3 else "splitmix64")
 
 
 def _is_loopback(endpoint: str) -> bool:
