@@ -170,9 +170,10 @@ spec:
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
             - {name: MACHINE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
           # A new pod is ready once it holds its shards, so a rolling update or an eviction waits for that. It then
-          # stays in the Service while it answers MINSNAPSHOT lookups, also without a metadata quorum.
+          # stays in the Service while it answers MINSNAPSHOT lookups, also without a metadata quorum. A cluster
+          # whose reads are OFF or MOVED still needs the Service, for its writes and its redirections.
           readinessProbe:
-            httpGet: {scheme: HTTPS, port: 8001, path: /readyz}
+            httpGet: {scheme: HTTPS, port: 8001, path: "/readyz?standby=1"}
             periodSeconds: 5
             timeoutSeconds: 3
           livenessProbe:

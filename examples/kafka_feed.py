@@ -8,6 +8,7 @@ Each message has one of these forms. The key keeps the events of one user or ite
     item:42  {"type": "item", "id": 42, "vector": [1, 0.25]}, optionally with "expire_time_ms" and "labels"
     item:42  {"type": "takedown", "id": 42}, or a tombstone
 
+With --model NAME, the vector is that of the field "vectors": {"NAME": [0.5, 1]}, and "vector" is not read.
 Under a --window, an item without expire_time_ms expires one window after its message's timestamp.
 
 Any other message is committed to --invalid-message-database, and then skipped. The cluster stores each
@@ -95,6 +96,7 @@ class MessageRules(NamedTuple):
     metric: str
     window_ms: int  # It is 0 if the cluster has no window.
     ignored_fields: frozenset[str] = frozenset()  # Each is a path in lower case.
+    model: str | None = None
 
 
 def parse_id(value: object) -> int:
@@ -181,6 +183,16 @@ def parse_label_field(fields: dict[str, Any], rules: MessageRules) -> bytes | No
     return convert(fields[name], name)
 
 
+def take_vector_field(fields: dict[str, Any], model: str | None) -> Any:
+    """Removes the vectors from `fields`, and returns that of `model`. "vector" may be of any model."""
+    values, values_by_model = fields.pop("vector", None), fields.pop("vectors", None)
+    if model is None or fields["type"] == "takedown":
+        return values
+    if not isinstance(values_by_model, dict) or model not in values_by_model:
+        raise ValueError(f"vectors is {values_by_model!r:.40}; expected an object with the key {model!r}")
+    return values_by_model[model]
+
+
 def parse_event(message: Message, rules: MessageRules) -> Event:
     """Raises ValueError, or RecursionError for deeply nested JSON, if `message` is invalid."""
     if message.value() is None:
@@ -191,7 +203,7 @@ def parse_event(message: Message, rules: MessageRules) -> Event:
     fields = json.loads(message.value())
     if not isinstance(fields, dict) or str(fields.get("type")) not in ENTITY_TYPES:
         raise ValueError("the value is not a JSON object whose type is user, item or takedown")
-    values = fields.pop("vector", None)
+    values = take_vector_field(fields, rules.model)
     vector = None if fields["type"] == "takedown" else parse_vector(values, rules.dimension, rules.metric)
     time_ms = parse_expire_time(message, fields, rules) if fields["type"] == "item" else None
     return Event(
@@ -551,8 +563,12 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
         }
     )
     topic, brokers, status = arguments.topic, arguments.brokers.split(","), client.get_status()
+    if (model := status.get("model") or None) != arguments.model:
+        raise ConsumerError(f"--model is {arguments.model!r}, but the cluster has the model {model!r}")
     ignored_fields = frozenset(path.lower() for path in arguments.ignore_field)
-    rules = MessageRules(status["dimension"], status["metric"], status["window_ms"], ignored_fields)
+    rules = MessageRules(
+        status["dimension"], status["metric"], status["window_ms"], ignored_fields, arguments.model
+    )
     source_prefix = arguments.source_prefix or topic
     database_path = arguments.invalid_message_database.absolute()
     partitions = list_partitions(consumer, topic, brokers)
@@ -693,6 +709,9 @@ def main() -> None:
     consume_command.add_argument("brokers")
     consume_command.add_argument("topic")
     consume_command.add_argument(
+        "--model", help="the cluster's model, whose entry of the field vectors is read"
+    )
+    consume_command.add_argument(
         "--source-prefix", help="the offsets are stored as SOURCE_PREFIX/PARTITION (default: the topic)"
     )
     consume_command.add_argument(
@@ -723,10 +742,13 @@ def main() -> None:
         default="shown-items.sqlite",
         help="an SQLite file that all requests of a user share (default: %(default)s)",
     )
+    parser.set_defaults(model=None)
     arguments = parser.parse_args()
     if arguments.command == "consume" and not arguments.refresh_interval >= 1:
         parser.error(f"--refresh-interval is {arguments.refresh_interval}; expected at least 1 second")
-    with snapknn.Client(arguments.endpoint, tls_ca_file=arguments.tls_ca_file) as client:
+    with snapknn.Client(
+        arguments.endpoint, tls_ca_file=arguments.tls_ca_file, model=arguments.model
+    ) as client:
         if arguments.command == "consume":
             try:
                 consume_topic(client, arguments)

@@ -17,6 +17,8 @@ std::string_view GetErrorCodeName(ErrorCode code) {
       return "GONE";
     case ErrorCode::kConflict:
       return "CONFLICT";
+    case ErrorCode::kMoved:
+      return "MOVED";
     default:
       return "TRYAGAIN";
   }

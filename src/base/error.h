@@ -19,6 +19,7 @@ enum class ErrorCode : uint8_t {
   kTryAgain = 4,  // This node cannot give a right answer now.
   kGone = 5,      // The snapshot is no longer retained.
   kConflict = 6,  // The stored offset of a SOURCE differs; nothing was applied. The message starts with it.
+  kMoved = 9,     // The message is "SLOT HOST:PORT", and names where to ask. It never passes between nodes.
   // The remaining codes are internal. Service translates them to one of the codes above.
   kUnreachable = 7,  // Timeout, cancellation or connection loss; the peer may have run the call.
   kStorage = 8,      // A file is missing, corrupt or not writable.

@@ -228,6 +228,7 @@ void RunBench(BenchFlags& flags) {
   if (!flags.options.items_file.empty()) {
     flags.config.space.dimension = formats::ArrayFile(flags.options.items_file).GetColumnCount();
   }
+  flags.config.model = flags.connection.model;
   ValidateConfig(flags.config);
   if (!flags.vector_directory.empty())
     return benchmarking::ExportVectors(flags.options, flags.config, flags.vector_directory);

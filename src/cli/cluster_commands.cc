@@ -78,6 +78,7 @@ void AddUpCommand(CLI::App& parent) {
   command->add_flag("!--no-wait", options->waits_for_answers, "Return before the cluster answers");
   AddDurationFlag(*command, "--timeout", options->timeout, "How long to wait for the cluster to answer");
   AddConfigFlags(*command, *config);
+  AddModelFlag(*command, config->model)->group("Cluster settings");
 
   command->callback([command, options, config] {
     ValidateConfig(*config);

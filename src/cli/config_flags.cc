@@ -120,6 +120,14 @@ void AddConfigFlags(CLI::App& app, ClusterConfig& config) {
   }
 }
 
+CLI::Option* AddModelFlag(CLI::App& app, std::string& model) {
+  return app
+      .add_option("--model", model,
+                  "The name of the cluster's embedding model, which each request with vectors must give")
+      ->type_name("NAME")
+      ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
+}
+
 std::vector<std::string> FormatConfigArguments(const ClusterConfig& config) {
   ClusterConfig defaults = config;
   CLI::App app;
@@ -129,6 +137,7 @@ std::vector<std::string> FormatConfigArguments(const ClusterConfig& config) {
     if (flag->get_group() == kGroup && !flag->get_default_str().empty())
       arguments.push_back(flag->get_name() + "=" + flag->get_default_str());
   }
+  if (!config.model.empty()) arguments.push_back("--model=" + config.model);
   return arguments;
 }
 

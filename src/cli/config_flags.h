@@ -39,10 +39,14 @@ CLI::Option* AddDurationFlag(CLI::App& app, const std::string& name, std::chrono
 // Adds --memory-limit and --disk-limit. A variable keeps its value if its flag is not given.
 void AddLimitFlags(CLI::App& app, uint64_t& memory_limit_bytes, uint64_t& disk_limit_bytes);
 
-// Adds a flag for every field of `config` except node_count. Call ValidateConfig after parsing.
+// Adds a flag for every field of `config` except node_count and model. Call ValidateConfig after parsing.
 void AddConfigFlags(CLI::App& app, ClusterConfig& config);
 
-// Returns one "--name=value" argument per flag of AddConfigFlags, which together reproduce `config`.
+// Adds --model, which names the model of a new cluster, or that of a client's vectors.
+CLI::Option* AddModelFlag(CLI::App& app, std::string& model);
+
+// Returns one "--name=value" argument per flag of AddConfigFlags and one for any model, which together
+// reproduce `config`.
 std::vector<std::string> FormatConfigArguments(const ClusterConfig& config);
 
 }  // namespace snapknn::cli

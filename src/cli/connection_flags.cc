@@ -16,6 +16,8 @@
 namespace snapknn::cli {
 namespace {
 
+constexpr const char* kConnectionGroup = "Connection";
+
 // Editors and secret stores add a byte order mark or a final newline, which are never part of a password.
 std::string StripPassword(std::string_view text) {
   if (text.starts_with(formats::kByteOrderMark)) text.remove_prefix(formats::kByteOrderMark.size());
@@ -34,7 +36,8 @@ void PrintRetryWarning(const std::string& message) {
   fmt::print(stderr, "warning: {}\n", message);
 }
 
-std::vector<std::string> ExpandClusterDirectories(const std::vector<std::string>& values) {
+std::vector<std::string> ExpandClusterDirectories(std::string_view flag,
+                                                  const std::vector<std::string>& values) {
   std::vector<std::string> endpoints;
   for (const std::string& value : values) {
     std::error_code error;
@@ -44,7 +47,7 @@ std::vector<std::string> ExpandClusterDirectories(const std::vector<std::string>
     }
     const std::optional<launcher::ClusterFile> cluster = launcher::ReadClusterFile(value);
     if (!cluster)
-      throw Error(ErrorCode::kInvalid, "--endpoint {} is a directory without a cluster.json", value);
+      throw Error(ErrorCode::kInvalid, "{} {} is a directory without a cluster.json", flag, value);
     std::ranges::copy(cluster->ListEndpoints(), std::back_inserter(endpoints));
   }
   return endpoints;
@@ -52,42 +55,54 @@ std::vector<std::string> ExpandClusterDirectories(const std::vector<std::string>
 
 }  // namespace
 
+CLI::Option* AddEndpointFlag(CLI::App& app, const char* flag, std::vector<std::string>& endpoints,
+                             const char* description) {
+  const auto set_endpoints = [flag, &endpoints](const std::vector<std::string>& values) {
+    endpoints = ExpandClusterDirectories(flag, values);
+  };
+  return app.add_option_function<std::vector<std::string>>(flag, set_endpoints, description)
+      ->type_name("HOST:PORT")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->required()
+      ->group(kConnectionGroup);
+}
+
+CLI::Option* AddPasswordFileFlag(CLI::App& app, const char* flag, std::string& password,
+                                 const char* description) {
+  const auto read_password = [&password](const std::string& path) {
+    password = StripPassword(net::ReadSecretFile(path));
+  };
+  return app.add_option_function<std::string>(flag, read_password, description)
+      ->type_name("FILE")
+      ->group(kConnectionGroup);
+}
+
 CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options) {
-  const std::string group = "Connection";
+  CLI::Option* const endpoint =
+      AddEndpointFlag(
+          app, "--endpoint", options.endpoints,
+          "Any node; several, separated by commas, for failover; or the directory of a local cluster")
+          ->envname("SNAPKNN_ENDPOINT");
+  AddModelFlag(app, options.model)->group(kConnectionGroup);
+  AddSessionFlags(app, options);
+  return endpoint;
+}
+
+void AddSessionFlags(CLI::App& app, client::ClientOptions& options) {
   if (const char* password = std::getenv("SNAPKNN_PASSWORD")) options.password = StripPassword(password);
   options.report_retries = PrintRetryWarning;
-  const auto read_password = [&options](const std::string& path) {
-    options.password = StripPassword(net::ReadSecretFile(path));
-  };
-
-  const auto set_endpoints = [&options](const std::vector<std::string>& values) {
-    options.endpoints = ExpandClusterDirectories(values);
-  };
-
-  CLI::Option* const endpoint =
-      app.add_option_function<std::vector<std::string>>(
-             "--endpoint", set_endpoints,
-             "Any node; several, separated by commas, for failover; or the directory of a local cluster")
-          ->type_name("HOST:PORT")
-          ->delimiter(',')
-          ->allow_extra_args(false)
-          ->required()
-          ->envname("SNAPKNN_ENDPOINT")
-          ->group(group);
   app.add_option("--tls-ca-file", options.tls_ca_file, "Use TLS, and trust only this certificate authority")
       ->type_name("FILE")
       ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; })
       ->envname("SNAPKNN_TLS_CA_FILE")
-      ->group(group);
-  app.add_option_function<std::string>("--password-file", read_password,
-                                       "File with the password (default: $SNAPKNN_PASSWORD)")
-      ->type_name("FILE")
-      ->group(group);
+      ->group(kConnectionGroup);
+  AddPasswordFileFlag(app, "--password-file", options.password,
+                      "File with the password (default: $SNAPKNN_PASSWORD)");
   AddDurationFlag(app, "--request-timeout", options.request_timeout, "Limit on one attempt of a request")
-      ->group(group);
+      ->group(kConnectionGroup);
   AddDurationFlag(app, "--retry-timeout", options.retry_timeout, "How long a failing request is retried")
-      ->group(group);
-  return endpoint;
+      ->group(kConnectionGroup);
 }
 
 void AddSignedIdsFlag(CLI::App& app, bool& has_signed_ids) {

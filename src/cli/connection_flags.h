@@ -8,9 +8,18 @@
 
 namespace snapknn::cli {
 
-// Adds --endpoint, --tls-ca-file, --password-file, --request-timeout and --retry-timeout, which store into
-// `options`. Without --password-file, the password is $SNAPKNN_PASSWORD. Returns --endpoint, which is
-// required unless the caller changes that.
+// Adds a required flag that takes the endpoints of one cluster, or its directory.
+CLI::Option* AddEndpointFlag(CLI::App& app, const char* flag, std::vector<std::string>& endpoints,
+                             const char* description);
+CLI::Option* AddPasswordFileFlag(CLI::App& app, const char* flag, std::string& password,
+                                 const char* description);
+
+// Adds --tls-ca-file, --password-file, --request-timeout and --retry-timeout, which store into `options`.
+// Without --password-file, the password is $SNAPKNN_PASSWORD.
+void AddSessionFlags(CLI::App& app, client::ClientOptions& options);
+
+// Adds --endpoint, --model and the session flags. Returns --endpoint, which is required unless the caller
+// changes that.
 CLI::Option* AddConnectionFlags(CLI::App& app, client::ClientOptions& options);
 
 void AddSignedIdsFlag(CLI::App& app, bool& has_signed_ids);

@@ -234,6 +234,7 @@ void AddNodeCommand(CLI::App& app) {
   // Only benchmarks need this flag (docs/benchmarks.md), so the help omits it.
   command->add_option("--refit-turnover", flags->refit_turnover)->check(CLI::PositiveNumber)->group("");
   AddConfigFlags(*command, flags->config);
+  AddModelFlag(*command, flags->config.model)->group("Cluster settings");
   AddSettingsSources(*command);
   command->callback([flags] {
     flags->thread_count = LimitThreadCount(flags->thread_count, flags->memory_limit_bytes);

@@ -13,6 +13,7 @@
 #include "cli/connection_flags.h"
 #include "cli/feed_commands.h"
 #include "cli/status_text.h"
+#include "protocol/read_setting.h"
 #include "tools/client/client.h"
 #include "tools/verify/verify_cluster.h"
 
@@ -28,7 +29,7 @@ struct OperatorFlags {
   uint32_t thread_count = std::min(CountUsableCores(), 8U);
   std::string node_name;
   uint32_t copy_count = 0;
-  std::chrono::milliseconds snapshot_interval{};
+  pb::AdminRequest setting;
 };
 
 void RunStatus(client::Client& client, const OperatorFlags& flags) {
@@ -105,10 +106,23 @@ void RunFinalize(client::Client& client, const OperatorFlags&) {
 }
 
 void RunSet(client::Client& client, const OperatorFlags& flags) {
+  client.RunAdminAction(flags.setting);
+  flags.setting.has_reads()
+      ? fmt::print("the reads are now {}\n", FormatReadSetting(flags.setting.reads()))
+      : fmt::print("the snapshot interval is now {}\n",
+                   FormatDuration(std::chrono::milliseconds(flags.setting.snapshot_interval_ms())));
+}
+
+pb::AdminRequest ParseIntervalFlag(std::string_view text) {
   pb::AdminRequest request;
-  request.set_snapshot_interval_ms(flags.snapshot_interval.count());
-  client.RunAdminAction(request);
-  fmt::print("the snapshot interval is now {}\n", FormatDuration(flags.snapshot_interval));
+  request.set_snapshot_interval_ms(ParseDuration(text).count());
+  return request;
+}
+
+pb::AdminRequest ParseReadsFlag(std::string_view text) {
+  pb::AdminRequest request;
+  *request.mutable_reads() = ParseReadSetting(text);
+  return request;
 }
 
 }  // namespace
@@ -153,10 +167,12 @@ void AddOperatorCommands(CLI::App& app) {
       RunFinalize);
 
   command = add_command("set", "Change a setting of the running cluster, durably", RunSet);
-  AddDurationFlag(*command, "--snapshot-interval", flags->snapshot_interval,
-                  "Time between snapshots; 0: only on request")
-      ->default_str("")
-      ->required();
+  CLI::App& settings = *command->add_option_group("Setting")->require_option(1);
+  AddParsedFlag(settings, "--snapshot-interval", flags->setting, ParseIntervalFlag,
+                "Time between snapshots; 0: only on request")
+      ->type_name("DURATION");
+  AddParsedFlag(settings, "--reads", flags->setting, ParseReadsFlag,
+                "Whether lookups and searches are answered: on, off or 'moved HOST:PORT,...'");
 }
 
 }  // namespace snapknn::cli

@@ -6,6 +6,7 @@
 
 #include "cli/config_flags.h"
 #include "cli/text_table.h"
+#include "protocol/read_setting.h"
 
 namespace snapknn::cli {
 namespace {
@@ -77,6 +78,9 @@ std::string FormatSummary(const pb::ClusterStatus& status) {
       {"Coordinator:",
        fmt::format("{}, epoch {}, phase {}", status.coordinator(), status.epoch(), status.phase())},
       {"Cluster version:", FormatClusterVersion(status)}};
+  if (!status.model().empty()) rows.push_back({"Model:", status.model()});
+  if (const pb::ReadSetting reads = GetReadSetting(status); IsFenced(reads))
+    rows.push_back({"Reads:", FormatReadSetting(reads)});
   if (status.has_memory_headroom_bytes())
     rows.push_back(
         {"Memory:", FormatCapacity(status.memory_capacity_used(), status.memory_headroom_bytes())});

@@ -8,6 +8,7 @@
 #include "cli/connection_flags.h"
 #include "protocol/cluster_config.h"
 #include "tools/backup/export.h"
+#include "tools/backup/reader_switch.h"
 #include "tools/backup/restore.h"
 #include "tools/import/import.h"
 #include "tools/join/file_join.h"
@@ -129,7 +130,6 @@ std::function<void()> AddInputFlags(CLI::App& command, transfer::ImportInput& in
   command.add_flag("--last-file-wins", input.may_files_conflict,
                    "If files have different rows for one ID, accept that of the last file");
   return [=, &input] {
-    if (!*users && !*items) throw CLI::RequiredError("--users or --items");
     input.requires_expire_column = expire_column->count() > 0;
     input.table.may_infer_ids = id_column->count() == 0;
     if (input.table.has_header) return;
@@ -172,7 +172,9 @@ void AddImportCommand(CLI::App& app) {
   command.add_flag("--wait", options->wait, "Return once a snapshot shows every row");
   command.add_flag("--dry-run", options->is_dry_run, "Check every row and send nothing");
   AddSendFlags(command, options->send);
-  command.callback([=] {
+  command.callback([=, &command] {
+    if (command.count("--users") + command.count("--items") == 0)
+      throw CLI::RequiredError("--users or --items");
     complete_input();
     transfer::RunImport(*options);
   });
@@ -230,13 +232,55 @@ void AddBackupCommand(CLI::App& app) {
 
 void AddRestoreCommand(CLI::App& app) {
   const auto options = std::make_shared<transfer::RestoreOptions>();
-  CLI::App& command = *app.add_subcommand("restore", "Load a backup into an empty cluster");
+  CLI::App& command = *app.add_subcommand(
+      "restore", "Load a backup into an empty cluster, with its own vectors or those of --users and --items");
   command.add_option("--directory", options->directory, "The backup")->type_name("DIR")->required();
-  command.add_flag("--dry-run", options->is_dry_run, "Check the backup and the cluster, and send nothing");
+  command.add_flag("--dry-run", options->import.is_dry_run,
+                   "Check the backup and the cluster, and send nothing");
   command.add_flag("--allow-other-settings", options->allow_other_settings,
                    "Accept a cluster with another k, metric, window or exclusion limit than the backup's");
-  AddSendFlags(command, options->send);
-  command.callback([options] { transfer::RunRestore(*options); });
+  const auto complete_input = AddInputFlags(command, options->import.input);
+  for (const char* flag : {"--expire-times", "--expire-column", "--item-labels", "--labels-column",
+                           "--user-filters", "--filter-column"})
+    command.get_option(flag)->group("")->check(
+        [](const std::string&) { return "restore takes these values from the backup"; });
+  command.add_flag("--drop-missing", options->drops_missing_rows,
+                   "Leave out the backup's users and items that have no new vector");
+  AddCacheSizeFlag(command, options->import.cache_bytes);
+  AddSendFlags(command, options->import.send);
+  command.callback([=] {
+    complete_input();
+    transfer::RunRestore(*options);
+  });
+}
+
+void AddSwitchCommand(CLI::App& app) {
+  struct Flags {
+    transfer::SwitchOptions options;
+    std::string target_password;
+  };
+  const auto flags = std::make_shared<Flags>();
+  transfer::SwitchOptions& options = flags->options;
+  CLI::App& command =
+      *app.add_subcommand("switch", "Move the readers to another cluster, once that has caught up");
+  AddDurationFlag(command, "--timeout", options.timeout, "How long to wait for the target to catch up");
+  command.add_flag("--ignore-offsets", options.ignores_offsets,
+                   "Do not compare SOURCE offsets, because every write goes to both clusters");
+  AddEndpointFlag(command, "--from", options.source.endpoints,
+                  "The source: its nodes, separated by commas, or the directory of a local cluster");
+  AddEndpointFlag(command, "--to", options.target.endpoints, "The target, likewise");
+  options.source.request_timeout = std::chrono::seconds(5);  // The readers may be waiting.
+  AddSessionFlags(command, options.source);
+  AddPasswordFileFlag(command, "--to-password-file", flags->target_password,
+                      "The target's password, if it differs");
+  command.callback([flags, &options] {
+    client::ClientOptions target = options.source;
+    target.endpoints = options.target.endpoints;
+    target.identity = options.target.identity;
+    if (!flags->target_password.empty()) target.password = flags->target_password;
+    options.target = std::move(target);
+    transfer::RunSwitch(options);
+  });
 }
 
 }  // namespace
@@ -247,6 +291,7 @@ void AddTransferCommands(CLI::App& app) {
   AddJoinCommand(app);
   AddBackupCommand(app);
   AddRestoreCommand(app);
+  AddSwitchCommand(app);
 }
 
 }  // namespace snapknn::cli

@@ -443,6 +443,10 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   } else if (request.has_snapshot_interval_ms()) {
     co_await schedule_.SetInterval(request.snapshot_interval_ms(),
                                    Duration(request.fence().heartbeat_time_ns()));
+  } else if (request.has_reads()) {
+    co_await read_fence_.SetReads(request);
+  } else if (request.has_lock_switch()) {
+    co_await read_fence_.LockSwitch(request.lock_switch());
   } else if (request.has_advance()) {
     co_await AdvanceCounters(request.advance());
   } else if (request.has_finalize_upgrade()) {

@@ -4,6 +4,7 @@
 #include "coordinator/capacity/capacity.h"
 #include "coordinator/health/down_node_prober.h"
 #include "coordinator/health/reachability_monitor.h"
+#include "coordinator/membership/read_fence.h"
 #include "coordinator/membership/term_announcer.h"
 #include "coordinator/rounds/epoch_starter.h"
 #include "coordinator/rounds/round_driver.h"
@@ -111,6 +112,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
       compactions_, replanner_, recovery_,  rounds_,     std::bind_front(&Coordinator::SpawnWork, this)};
   StatusReporter status_{term_, state_, phases_, membership_, steps_, repair_, recovery_};
   DownNodeProber down_nodes_{term_, state_, membership_, rpc_};
+  ReadFence read_fence_{term_, state_, membership_, rpc_};
   TermAnnouncer announcer_{term_.GetRuntime(), state_, membership_, rpc_};
 
   bool is_loaded_ = false;

@@ -59,6 +59,10 @@ void StatusReporter::DescribeSettings(pb::ClusterStatus& status) const {
   const ClusterConfig& config = term_.GetConfig();
   status.set_cluster_id(fmt::format("{:016x}", state_.head.revision().cluster_id()));
   status.set_cluster_version(state_.head.format_version());
+  status.set_model(config.model);
+  status.set_reads(pb::ReadSetting::Mode_Name(state_.head.reads().mode()));
+  *status.mutable_read_destinations() = state_.head.reads().destinations();
+  *status.mutable_switch_lock() = state_.head.switch_lock();
   status.set_dimension(config.space.dimension);
   status.set_k(config.k);
   status.set_metric(std::string(GetMetricName(config.space.metric)));

@@ -13,6 +13,7 @@ CoordinatorLink::CoordinatorLink(const NodeOptions& options, NodeEnvironment env
                                  segments::SegmentClient& segments, segments::RevisionFile& revision_file,
                                  const DiskTester& disk_tester)
     : runtime_(environment.runtime),
+      config_(options.config),
       transport_(environment.transport),
       file_system_(environment.file_system),
       rpc_(rpc),
@@ -162,6 +163,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
       co_await CatchError(SendCall(rpc::Method::kHeartbeat, request, {failure_timeout_ / 3}));
   load_meter_.RecordRoundTrip(runtime_.GetMonotonicTime() - send_time);
   const auto reply = ParseMessage<pb::HeartbeatReply>(bytes.GetValue());
+  RequireModelSupport(config_, reply.publication().cluster_version());
   engine_.ObservePublication(reply.publication());
   election_failure_.clear();
   missing_data_ = reply.missing_data();

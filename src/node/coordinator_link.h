@@ -127,6 +127,7 @@ class CoordinatorLink {
   Task<bool> RunHeartbeat();
 
   Runtime& runtime_;
+  const ClusterConfig& config_;
   net::Transport& transport_;
   const FileSystem& file_system_;
   rpc::Rpc& rpc_;

@@ -85,6 +85,7 @@ void Election::BindToCluster(const pb::Head& head) {
   const VersionRange versions = dependencies_.rpc.GetVersionGate().GetSupportedVersions();
   if (head.format_version() == 0 || head.format_version() > versions.max)
     coordinator::RequireSupportedVersion(versions, head.format_version());
+  RequireModelSupport(dependencies_.config, head.format_version());
   directory_.BindToCluster(head.revision().cluster_id(), dependencies_.revision_file.GetRevision());
   dependencies_.metadata.GetWitness().SetClusterId(head.revision().cluster_id());
   dependencies_.rpc.SetClusterId(head.revision().cluster_id());

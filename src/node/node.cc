@@ -12,6 +12,7 @@
 #include "node/search/search_executor.h"
 #include "node/search/searchable_cluster.h"
 #include "node/write/write_batcher.h"
+#include "protocol/read_setting.h"
 #include "protocol/write.pb.h"
 #include "protocol/write_request.h"
 #include "rpc/step_forwarder.h"
@@ -39,6 +40,10 @@ class ClusterNode : public Node {
                                           std::bind_front(&engine::Engine::ReadSearchSubjects, &engine_));
     rpc_.Serve<pb::SearchItemsRequest>(rpc::Method::kSearchItems,
                                        std::bind_front(&SearchExecutor::SearchItems, &search_executor_));
+    rpc_.ServeInline(rpc::Method::kObservePublication, [this](const std::string& request) {
+      engine_.ObservePublication(ParseMessage<pb::Publication>(request));
+      return std::string();
+    });
     link_.SetUsageReporter([this](pb::NodeStatus& usage) {
       usage.mutable_lookup_counts()->Assign(lookup_histogram_.counts.begin(), lookup_histogram_.counts.end());
       usage.set_moved_bytes(engine_.GetMovedBytes() + segments_.GetCopiedBytes());
@@ -61,9 +66,16 @@ class ClusterNode : public Node {
     const uint64_t stored_id = revision_file_.GetRevision().cluster_id();
     return stored_id != 0 ? stored_id : engine_.GetPublication().revision().cluster_id();
   }
-  Task<Readiness> GetReadiness() override { return readiness_.GetReadiness(); }
+  const pb::ReadSetting& GetReadSetting() const override { return engine_.GetPublication().reads(); }
+  Task<Readiness> GetReadiness() override {
+    Readiness readiness = co_await readiness_.GetReadiness();
+    readiness.is_fenced = IsFenced(GetReadSetting());
+    co_return readiness;
+  }
 
   void StartWrite(pb::WriteRequest request, Callback<uint64_t> callback, RequestOrigin origin) override {
+    if (const auto error = FindModelError(request, options_.config.model)) return callback(*error);
+    request.clear_model();
     if (auto requirement = rpc_.GetVersionGate().FindInactiveField(request)) {
       return SpawnTask(runtime_, [this, requirement, callback = std::move(callback)]() -> Task<> {
         callback((co_await CatchError(RefuseRequest(*requirement))).value());
@@ -166,6 +178,7 @@ class ClusterNode : public Node {
     // A coordinator of release 0.6 omits it.
     if (status.shard_count() > 0 && status.shard_hash().empty())
       status.set_shard_hash(std::string(GetShardHashName(ShardHash::kSplitMix64)));
+    if (status.cluster_version() < kClusterVersion8) status.set_reads("ON");
     co_return status;
   }
 

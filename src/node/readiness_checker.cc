@@ -42,7 +42,10 @@ void ReadinessChecker::StartProbe() {
   pending_count_ = kProbeLookupCount;
   answered_count_ = 0;
   for (uint64_t user_id = 0; user_id < kProbeLookupCount; ++user_id) {
-    lookups_.StartLookup({.mode = LookupRequest::Mode::kMinSnapshot, .count = 1, .user_ids = {user_id}},
+    lookups_.StartLookup({.mode = LookupRequest::Mode::kMinSnapshot,
+                          .count = 1,
+                          .ignores_read_setting = true,
+                          .user_ids = {user_id}},
                          [this](const Result<LookupReply>& reply) {
                            answered_count_ += reply.IsOk();
                            --pending_count_;

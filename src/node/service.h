@@ -39,6 +39,7 @@ struct LookupRequest {
   uint64_t snapshot = 0;  // With kMinSnapshot and kExactSnapshot.
   uint32_t count = 0;     // 0: k.
   bool with_scores = false;
+  bool ignores_read_setting = false;  // kExactSnapshot always ignores it.
   std::vector<uint64_t> user_ids;
   // A monotonic time at which the whole request had been received. Saves a clock read.
   std::optional<Duration> receive_time;
@@ -79,6 +80,7 @@ struct SearchRequest {
   Subject subject = Subject::kVector;
   std::string vector;       // Packed float32, with kVector.
   uint64_t subject_id = 0;  // With kUser and kItem.
+  std::optional<std::string> model;
 };
 
 struct SourceOffset {
@@ -92,6 +94,7 @@ struct Readiness {
   bool answers_default_lookups = false;  // This implies is_ready.
   // Says why either is false. It is a string literal, which reveals nothing to an unauthenticated client.
   std::string_view cause;
+  bool is_fenced = false;  // The read setting is not ON. The fields above disregard that.
 };
 
 // Methods are called on the event loop and validate their requests. A callback runs exactly once, inside the
@@ -105,6 +108,9 @@ class Service {
 
   // Returns the ID of the cluster that the node's data belongs to, or 0 before it has joined one.
   virtual uint64_t GetClusterId() const = 0;
+
+  // Returns the newest setting that the node knows.
+  virtual const pb::ReadSetting& GetReadSetting() const = 0;
 
   // Returns within a failure timeout.
   virtual Task<Readiness> GetReadiness() = 0;

@@ -1,12 +1,22 @@
 #include "protocol/cluster_config.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <cmath>
 
 #include "base/error.h"
+#include "protocol/release.h"
 
 namespace snapknn {
 namespace {
+
+constexpr size_t kMaxModelBytes = 128;
+
+std::string EscapeModel(std::string_view model) {
+  return absl::CEscape(std::string(model.substr(0, kMaxModelBytes + 1)));
+}
 
 void RequireRange(std::string_view name, int64_t value, int64_t minimum, int64_t maximum) {
   if (value < minimum || value > maximum) {
@@ -31,6 +41,26 @@ void ValidateConfig(const ClusterConfig& config) {
   RequireRange("failure timeout in ms", config.failure_timeout.count(), 100, 600'000);
   RequireRange("region count", config.region_count, 0, 4096);
   RequireRange("reserve", config.reserve, -1, 1024);
+  if (config.model.size() > kMaxModelBytes || !std::ranges::all_of(config.model, absl::ascii_isprint)) {
+    throw Error(ErrorCode::kInvalid, "model is '{}', but must be at most {} printable ASCII characters",
+                EscapeModel(config.model), kMaxModelBytes);
+  }
+}
+
+std::optional<Error> FindModelError(std::string_view parameter, std::optional<std::string_view> model,
+                                    std::string_view cluster_model) {
+  if (cluster_model.empty() ? !model : model == cluster_model) return std::nullopt;
+  return Error(ErrorCode::kInvalid, "{} is {}, but the cluster has {}", parameter,
+               model ? fmt::format("'{}'", EscapeModel(*model)) : "missing",
+               cluster_model.empty() ? "no model" : fmt::format("the model '{}'", cluster_model));
+}
+
+void RequireModelSupport(const ClusterConfig& config, uint32_t cluster_version) {
+  if (config.model.empty() || cluster_version >= kClusterVersion8) return;
+  throw Error(ErrorCode::kInvalid,
+              "--model is '{}', but the cluster has version {}, and so no model: only a cluster that release "
+              "0.7.0 or later has created can have one",
+              config.model, cluster_version);
 }
 
 uint64_t GetHotItemLimit(const ClusterConfig& config, uint64_t item_count, size_t live_node_count) {

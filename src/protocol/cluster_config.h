@@ -4,7 +4,10 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <string_view>
 
+#include "base/error.h"
 #include "base/shard_map.h"
 #include "base/space.h"
 
@@ -26,6 +29,7 @@ struct ClusterConfig {
   uint32_t exclusion_limit = 4096;      // A user keeps this many of its newest excluded item IDs.
   // Unset: that of an existing cluster, or GetDefaultShardHash for a new one.
   std::optional<ShardHash> shard_hash;
+  std::string model;  // If it is not empty, each request with vectors must name it.
 
   // Used when the cluster is created, which waits for `node_count` nodes.
   uint32_t node_count = 1;
@@ -47,6 +51,14 @@ struct ClusterConfig {
 
 // Throws Error(kInvalid) for a value outside its limits.
 void ValidateConfig(const ClusterConfig& config);
+
+// Returns the error for a request that names `model`, or none, on a cluster that has `cluster_model`.
+// `parameter` is the caller's term for the name, such as "MODEL".
+std::optional<Error> FindModelError(std::string_view parameter, std::optional<std::string_view> model,
+                                    std::string_view cluster_model);
+
+// Throws Error(kInvalid) if `config` has a model, which the nodes of `cluster_version` would not enforce.
+void RequireModelSupport(const ClusterConfig& config, uint32_t cluster_version);
 
 // Returns config.hot_item_limit, or if that is automatic, a limit that grows with a node's share of the
 // items.

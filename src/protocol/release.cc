@@ -6,6 +6,11 @@ namespace snapknn {
 const Release& GetCurrentRelease() {
   static const Release release = [] {
     Release release{.cluster_versions = {7, kClusterVersion8}, .supervisor_versions = {3, 3}};
+    release.method_versions[90] = kClusterVersion8;  // kObservePublication.
+    for (const char* field :
+         {"AdminRequest.reads", "AdminRequest.lock_switch", "AdminRequest.LockSwitch.expected_owner",
+          "AdminRequest.LockSwitch.owner", "AdminRequest.switch_owner", "WriteRequest.model"})
+      release.field_versions[std::string("snapknn.pb.") + field] = kClusterVersion8;
     return release;
   }();
   return release;

@@ -161,6 +161,14 @@ void ValidateSource(const pb::WriteRequest::Source& source) {
 
 }  // namespace
 
+std::optional<Error> FindModelError(const pb::WriteRequest& request, std::string_view cluster_model) {
+  if (request.has_model()) return FindModelError("MODEL", request.model(), cluster_model);
+  if (request.item_vectors().empty() && request.user_vectors().empty() &&
+      request.updated_item_vectors().empty())
+    return std::nullopt;
+  return FindModelError("MODEL", std::nullopt, cluster_model);
+}
+
 const char* FindVectorProblem(Space space, std::string_view vector) {
   constexpr uint32_t kMagnitudeMask = 0x7fffffff;
   constexpr uint32_t kInfinityBits = 0x7f800000;

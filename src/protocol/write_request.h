@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "base/error.h"
 #include "base/space.h"
 #include "protocol/api.pb.h"
 #include "protocol/time_limits.h"
@@ -17,6 +18,9 @@ constexpr uint64_t kMaxSourceOffset = (uint64_t{1} << 53) - 1;
 void ValidateWrite(Space space, const pb::WriteRequest& request);
 // Calls ParseJsonClauses and then ValidateWrite.
 void PrepareWrite(Space space, pb::WriteRequest& request);
+
+// Returns the error if the request names another model than `cluster_model`, or has vectors and omits it.
+std::optional<Error> FindModelError(const pb::WriteRequest& request, std::string_view cluster_model);
 
 // Returns why the packed vector, which has the space's dimension, is invalid, or null.
 const char* FindVectorProblem(Space space, std::string_view vector);

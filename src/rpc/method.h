@@ -43,6 +43,7 @@ enum class Method : uint8_t {
   kWriteBackgroundSegment = 40,  // Like kWriteSegment, but yields to it
   kReadBackgroundSegment = 41,   // Like kReadSegment, but yields to it
   kCompactShard = 42,            // CompactShardRequest -> RewrittenSegments
+  kObservePublication = 90,      // Publication -> Empty
   kWriteDeltaRun = 47,           // DeltaRunRequest -> RewrittenSegments
   kCheckRunning = 65,            // Empty -> Empty, or kTryAgain from a node that is stopping
 };

@@ -13,6 +13,7 @@ net::Channel GetChannel(Method method) {
     case Method::kHeartbeat:
     case Method::kPing:
     case Method::kRecordCommit:
+    case Method::kObservePublication:
       return net::Channel::kHeartbeat;
     case Method::kGetManifest:
     case Method::kDeliverRows:

@@ -30,8 +30,8 @@ struct TrafficCounters {
   uint64_t absent_user_count = 0;
   // The common codes start at zero, since Prometheus sees no increase in a series that first appears as 1.
   std::map<std::string, uint64_t> error_counts = {
-      {"INVALID", 0},  {"BUSY", 0},   {"UNKNOWN", 0},   {"TRYAGAIN", 0}, {"GONE", 0},
-      {"CONFLICT", 0}, {"NOAUTH", 0}, {"WRONGPASS", 0}, {"NOPERM", 0},   {"ERR", 0}};
+      {"INVALID", 0}, {"BUSY", 0},   {"UNKNOWN", 0},   {"TRYAGAIN", 0}, {"GONE", 0}, {"CONFLICT", 0},
+      {"MOVED", 0},   {"NOAUTH", 0}, {"WRONGPASS", 0}, {"NOPERM", 0},   {"ERR", 0}};
 };
 
 class BufferCharge;

@@ -11,6 +11,7 @@ class FakeService : public node::Service {
   const std::string& GetName() const override { return name; }
   const ClusterConfig& GetConfig() const override { return config; }
   uint64_t GetClusterId() const override { return 1; }
+  const pb::ReadSetting& GetReadSetting() const override { return read_setting; }
   Task<node::Readiness> GetReadiness() override { co_return node::Readiness(); }
   void StartWrite(pb::WriteRequest, Callback<uint64_t> callback, node::RequestOrigin origin) override {
     origins.push_back(std::move(origin));
@@ -51,6 +52,7 @@ class FakeService : public node::Service {
 
   std::string name;
   ClusterConfig config;
+  pb::ReadSetting read_setting;
   bool chooses_snapshots_at_once = false;
   node::LookupHistogram histogram;
   std::vector<Callback<uint64_t>> writes;

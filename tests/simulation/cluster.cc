@@ -137,8 +137,8 @@ void Cluster::DeliverCall(size_t machine,
       RequireThat(incarnation.open_calls.erase(start_index) == 1, "{} answers a call twice",
                   GetNodeName(machine));
       if (error)
-        RequireThat(error->GetCode() < ErrorCode::kUnreachable, "{} returns an internal error: {}",
-                    GetNodeName(machine), error->what());
+        RequireThat(error->GetCode() < ErrorCode::kUnreachable || error->GetCode() == ErrorCode::kMoved,
+                    "{} returns an internal error: {}", GetNodeName(machine), error->what());
       if (error) CheckAdvice(machine, error->what());
       return CallOrder{incarnation.id, start_index, ++incarnation.last_call_index};
     });

@@ -130,6 +130,10 @@ void History::RecordLookup(const node::LookupRequest& request, const Knowledge& 
       knowledge_.snapshot = std::max(knowledge_.snapshot, request.snapshot + 2);
       return;
     }
+    // FenceWorkload checks when that is right.
+    if (error.GetCode() == ErrorCode::kMoved && scenario_.has_read_fences &&
+        request.mode != Mode::kExactSnapshot)
+      return;
     RequireThat(error.GetCode() == ErrorCode::kTryAgain || error.GetCode() == ErrorCode::kUnreachable,
                 "a lookup fails with {}: {}", GetErrorCodeName(error.GetCode()), error.what());
     return;

@@ -174,6 +174,7 @@ Scenario DrawScenario(Random& random) {
   scenario.starts_with_previous_release =
       random.DrawBool(scenario.faults.contains(Fault::kUpgrade) ? 0.5 : 0.05);
   if (random.DrawBool(0.3)) scenario.config.shard_hash = ShardHash::kSplitMix64;
+  scenario.has_read_fences = random.DrawBool(0.3);
   return scenario;
 }
 

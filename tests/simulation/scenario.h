@@ -84,6 +84,7 @@ struct Scenario {
   bool has_searches;
   bool has_change_readers;
   bool has_interval_changes;
+  bool has_read_fences = false;
   Duration mean_write_gap;
 
   std::set<Fault> faults;  // Each seed enables a subset, so that no fault always hides another.

@@ -39,6 +39,7 @@ Script::Script(Cluster& cluster)
 Task<> Script::RunPhases() {
   BeginPhase("traffic under faults", scenario_.fault_phase_duration);
   workload_.StartTraffic(true);
+  if (scenario_.has_read_fences) workload_.StartFenceTraffic();
   if (random_.DrawBool(0.8)) co_await WaitForStatus([](const pb::ClusterStatus&) { return true; });
   faults_.StartFaults();
   co_await SleepFor(cluster_.GetClient(), scenario_.fault_phase_duration);

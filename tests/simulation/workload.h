@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulation/feed_workload.h"
+#include "simulation/fence_workload.h"
 
 namespace snapknn::simulation {
 
@@ -11,6 +12,7 @@ class Workload {
 
   // Without `retries_writes`, the only new writes are those whose outcome the history need not know.
   void StartTraffic(bool retries_writes);
+  void StartFenceTraffic() { fence_.StartTraffic(tasks_); }
   // Returns once every request has ended and every write with a token has a known outcome.
   Task<> StopTraffic() { return tasks_.StopTasks(); }
 
@@ -41,6 +43,7 @@ class Workload {
   Random& random_;
   WriteGenerator generator_;
   FeedWorkload feed_;
+  FenceWorkload fence_{cluster_, client_};
   TaskGroup tasks_;
   uint64_t last_token_ = 0;
   size_t pending_write_count_ = 0;

@@ -108,7 +108,7 @@ def test_restore_refuses_bad_backups_and_settings(source, backup, start_cluster,
     assert "user_vectors.npy is damaged" in restore_copy("user_vectors.npy", lambda data: data[:-1] + b"\1")
     assert "item_ids.npy is damaged" in restore_copy("item_ids.npy", lambda data: data[:-8])
     assert "do not match the checksum" in restore_copy("manifest.json", set_field("cutoff_time_ms", 0))
-    assert "format_version is 5" in restore_copy("manifest.json", set_field("format_version", 5))
+    assert "format_version is 6" in restore_copy("manifest.json", set_field("format_version", 6))
     assert "offsets.txt is damaged" in restore_copy("offsets.txt", lambda data: b"1 a\n")
     assert "not a complete backup" in get_error_output(target, "restore", "--directory", tmp_path)
     run_command(target, "restore", "--directory", backup, "--allow-other-settings", "--dry-run")

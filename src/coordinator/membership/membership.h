@@ -111,6 +111,7 @@ class Membership {
   Duration GrantLease(const pb::Member& process, Duration last_commit_time);
   // Call this before `placement` is sent to the metadata store.
   void ProposePlacement(const pb::Placement& placement);
+  const ReadLeases& GetReadLeases() const { return leases_; }
   Duration GetEvictedNodeLeaseEnd() const { return leases_.GetEvictedNodeLeaseEnd(); }
 
   // Returns the Unix time that the clocks of a majority of all members have reached. Until a majority has

@@ -46,6 +46,8 @@ class ReadLeases {
   // The process has promised not to use any lease again.
   void ReleaseLease(uint64_t incarnation) { lease_ends_.erase(incarnation); }
 
+  // Returns when the lease of each process in the placement ends, by its incarnation.
+  const std::map<uint64_t, Duration>& GetLeaseEnds() const { return lease_ends_; }
   // Returns when the last lease ends that a process outside the placement may hold.
   Duration GetEvictedNodeLeaseEnd() const { return evicted_node_lease_end_; }
 

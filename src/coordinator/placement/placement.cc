@@ -142,6 +142,7 @@ pb::Schema CreateSchema(const ClusterConfig& config) {
   pb::Schema schema;
   schema.set_dimension(config.space.dimension);
   schema.set_k(config.k);
+  schema.set_model(config.model);
   schema.set_metric(static_cast<uint32_t>(config.space.metric));
   schema.set_window_ms(config.window.count());
   schema.set_exclusion_limit(config.exclusion_limit);
@@ -159,6 +160,10 @@ void CheckSchema(const pb::Schema& given, const pb::Schema& stored) {
   };
   check_value("--dimension", given.dimension(), stored.dimension());
   check_value("--k", given.k(), stored.k());
+  const auto describe_model = [](const pb::Schema& schema) {
+    return schema.model().empty() ? "none" : "'" + schema.model() + "'";
+  };
+  check_value("--model", describe_model(given), describe_model(stored));
   check_value("--metric", GetMetricName(static_cast<Metric>(given.metric())),
               GetMetricName(static_cast<Metric>(stored.metric())));
   check_value("--window in ms", given.window_ms(), stored.window_ms());

@@ -231,6 +231,7 @@ pb::Publication ClusterState::GetPublication() const {
   *publication.mutable_revision() = head.revision();
   *publication.mutable_round() = head.round();
   publication.set_cluster_version(head.format_version());
+  if (head.has_reads()) *publication.mutable_reads() = head.reads();
   publication.set_gc_generation(head.gc_generation());
   publication.set_has_partial_write(head.record_progress().row_count() > 0);
   const auto newest = snapshots.rows.find(head.published_snapshot());

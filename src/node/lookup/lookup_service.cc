@@ -1,5 +1,8 @@
 #include "node/lookup/lookup_service.h"
 
+#include "base/hash_slot.h"
+#include "protocol/read_setting.h"
+
 namespace snapknn::node {
 
 LookupService::LookupService(Runtime& runtime, const ClusterConfig& config, engine::Engine& engine,
@@ -66,6 +69,12 @@ void LookupService::ResumeLookup(const LookupRequest& request, bool is_refreshed
 }
 
 void LookupService::AnswerRequest(const LookupRequest& request, Callback<LookupReply>&& callback) {
+  if (const pb::ReadSetting& reads = engine_.GetPublication().reads();
+      IsFenced(reads) && request.mode != LookupRequest::Mode::kExactSnapshot &&
+      !request.ignores_read_setting) {
+    return callback(
+        FindReadRefusal(reads, request.user_ids.empty() ? 0 : GetIdSlot(request.user_ids[0])).value());
+  }
   if (!IsSnapshotKnown(request)) {
     return callback(
         Error(ErrorCode::kTryAgain, "snapshot {} is not known to be published", request.snapshot));

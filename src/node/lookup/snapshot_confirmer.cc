@@ -84,7 +84,11 @@ Task<> SnapshotConfirmer::AskStore() {
   // A store that lacks a transaction that this node has seen was rolled back, and proves nothing.
   const bool is_valid = head.IsOk() && head.GetValue().revision().sequence() >= known_sequence &&
                         head.GetValue().revision().cluster_id() == publication.revision().cluster_id();
-  if (is_valid && head.GetValue().published_snapshot() <= publication.snapshots().rbegin()->snapshot()) {
+  const bool knows_read_setting =
+      is_valid && head.GetValue().reads().change_count() <= publication.reads().change_count();
+  if (is_valid && !knows_read_setting) CountProbe("newer_read_setting_found_in_store");
+  if (knows_read_setting &&
+      head.GetValue().published_snapshot() <= publication.snapshots().rbegin()->snapshot()) {
     CountProbe(engine_.HasPreparedSnapshot() ? "prepared_snapshot_found_unpublished"
                                              : "snapshot_confirmed_by_store");
     CompleteCalls(end_ticket, true);

@@ -2,7 +2,8 @@
 //
 // The coordinator confirms it by a heartbeat reply. While none answers, the metadata store does: a snapshot
 // is committed there before any node reports it. So if a read that began after a lookup arrived finds no
-// newer snapshot than the node's, none was reported before that lookup. This needs no clock.
+// newer snapshot than the node's, none was reported before that lookup. The same holds for the
+// read setting. This needs no clock.
 #pragma once
 
 #include <deque>

@@ -3,6 +3,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "base/hash_slot.h"
+#include "protocol/read_setting.h"
 #include "protocol/write_request.h"
 
 namespace snapknn::node {
@@ -19,6 +21,9 @@ std::optional<Error> SearchService::ValidateRequest(const SearchRequest& request
     return Error(ErrorCode::kInvalid, "EXCLUDE has {} IDs, but the limit is {}",
                  excluded_bytes / sizeof(uint64_t), kMaxSearchExclusions);
   }
+  if (request.model || request.subject == SearchRequest::Subject::kVector) {
+    if (auto error = FindModelError("MODEL", request.model, config_.model)) return error;
+  }
   if (request.subject != SearchRequest::Subject::kVector) return std::nullopt;
   const Space space = config_.space;
   if (request.vector.size() != space.dimension * sizeof(float)) {
@@ -28,6 +33,11 @@ std::optional<Error> SearchService::ValidateRequest(const SearchRequest& request
   if (const char* problem = FindVectorProblem(space, request.vector))
     return Error(ErrorCode::kInvalid, "VECTOR: {}", problem);
   return std::nullopt;
+}
+
+std::optional<Error> SearchService::FindRefusal(const SearchRequest& request) const {
+  const bool has_id = request.subject != SearchRequest::Subject::kVector;
+  return FindReadRefusal(cluster_.GetReadSetting(), has_id ? GetIdSlot(request.subject_id) : 0);
 }
 
 // A user's exclusions are unknown until they are read. They count once at their limit, since few users reach
@@ -90,9 +100,11 @@ Task<> SearchService::RemoveUnanswerableSearches(std::vector<QueuedSearch>& batc
   std::erase_if(batch, [&](const QueuedSearch& search) {
     const std::optional<uint64_t> min_snapshot = search.request.min_snapshot;
     if (min_snapshot ? accepts_known_snapshot(search) : !failure) return false;
-    search.callback(
-        min_snapshot ? Error(ErrorCode::kTryAgain, "snapshot {} is not known to be published", *min_snapshot)
-                     : *failure);
+    search.callback(min_snapshot
+                        ? FindRefusal(search.request)
+                              .value_or(Error(ErrorCode::kTryAgain,
+                                              "snapshot {} is not known to be published", *min_snapshot))
+                        : *failure);
     return true;
   });
 }
@@ -113,7 +125,7 @@ Task<> SearchService::AnswerBatch(std::vector<QueuedSearch> batch) {
   }
   for (size_t index = 0; index < batch.size(); ++index) {
     index < replies.size() ? batch[index].callback(std::move(replies[index]))
-                           : batch[index].callback(*failure);
+                           : batch[index].callback(FindRefusal(requests[index]).value_or(*failure));
   }
 }
 
@@ -124,6 +136,8 @@ Task<> SearchService::SearchWithRetries(std::span<const SearchRequest> requests,
                                         std::vector<LookupReply>& replies) {
   Duration deadline = runtime_.GetMonotonicTime() + config_.failure_timeout;
   for (Duration delay = 1ms;; delay = std::min<Duration>(2 * delay, 100ms)) {
+    // Each attempt reads the newest snapshot, which may have been published behind a fence.
+    if (IsFenced(cluster_.GetReadSetting())) throw Error(ErrorCode::kTryAgain, "the reads are not ON");
     const size_t previous_reply_count = replies.size();
     const std::optional<Error> failure = co_await CatchError(cluster_.SearchKnownSnapshot(requests, replies));
     if (!failure) co_return;

@@ -20,6 +20,7 @@ class SearchService {
     virtual size_t CountLiveNodes() const = 0;
     // Returns the newest snapshot that the node knows of, if any.
     virtual std::optional<uint64_t> GetKnownSnapshot() const = 0;
+    virtual const pb::ReadSetting& GetReadSetting() const = 0;
     // Returns once the node knows of every snapshot that was published before the call.
     virtual Task<> ObserveNewestSnapshot() = 0;
     // Searches the newest known snapshot, like SearchCluster.
@@ -47,6 +48,7 @@ class SearchService {
   };
 
   std::optional<Error> ValidateRequest(const SearchRequest& request) const;
+  std::optional<Error> FindRefusal(const SearchRequest& request) const;
   size_t EstimateTransferBytes(const SearchRequest& request) const;
   Task<> RunBatches();
   // Also starts a timer that repeats the call.

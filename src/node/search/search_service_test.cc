@@ -13,6 +13,7 @@ class SearchServiceTest : public testing::Test, public SearchService::Cluster {
  protected:
   size_t CountLiveNodes() const override { return 10; }
   std::optional<uint64_t> GetKnownSnapshot() const override { return known_snapshot; }
+  const pb::ReadSetting& GetReadSetting() const override { return read_setting; }
 
   Task<> ObserveNewestSnapshot() override {
     if (!has_coordinator) throw Error(ErrorCode::kTryAgain, "no coordinator");
@@ -48,6 +49,7 @@ class SearchServiceTest : public testing::Test, public SearchService::Cluster {
   SearchService service{runtime, {}, /*max_batch_bytes=*/500'000, *this};
   uint64_t known_snapshot = 5;
   bool has_coordinator = true;
+  pb::ReadSetting read_setting;
   int failure_count = 0;
   size_t max_replies_per_snapshot = SearchService::kMaxBatchSize;
   ErrorCode interruption_code = ErrorCode::kTryAgain;

@@ -14,6 +14,7 @@ class SearchableCluster : public SearchService::Cluster {
 
   size_t CountLiveNodes() const override;
   std::optional<uint64_t> GetKnownSnapshot() const override;
+  const pb::ReadSetting& GetReadSetting() const override { return engine_.GetPublication().reads(); }
   Task<> ObserveNewestSnapshot() override;
   Task<> SearchKnownSnapshot(std::span<const SearchRequest> requests,
                              std::vector<LookupReply>& replies) override;

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "protocol/history_limits.h"
 #include "protocol/label_json.h"
+#include "protocol/read_setting.h"
 #include "protocol/write_request.h"
 #include "server/http/json.h"
 #include "server/http/json_replies.h"
@@ -59,6 +60,8 @@ unsigned GetHttpStatus(ErrorCode code) {
       return 409;
     case ErrorCode::kGone:
       return 410;
+    case ErrorCode::kMoved:
+      return 421;
     case ErrorCode::kBusy:
       return 429;
     default:
@@ -208,6 +211,7 @@ Task<HttpReply> ChangeSettings(HttpCall call) {
   co_await RunBySize(call, call.argument.size(),
                      [&] { request = ParseJsonSettings(std::move(call.argument)); });
   co_await call.front_end.service.RunAdminAction(request, call.origin);
+  if (request.has_reads()) co_return CreateJsonReply({{"reads", FormatReadSetting(request.reads())}});
   co_return CreateJsonReply({{"snapshot_interval_ms", request.snapshot_interval_ms()}});
 }
 
@@ -286,16 +290,19 @@ Task<HttpReply> GetMetrics(HttpCall call) {
 Task<HttpReply> GetLiveness(HttpCall) { co_return HttpReply{200, "text/plain", "ok\n"}; }
 
 // Other parameters are ignored.
-bool RequiresDefaultLookups(const std::string& query) {
+bool IsSwitchSet(const std::string& query, std::string_view switch_name) {
   for (const auto& [name, value] : SplitQuery(query)) {
-    if (name == "default_lookups") return ParseSwitch(name, value);
+    if (name == switch_name) return ParseSwitch(name, value);
   }
   return false;
 }
 
 Task<HttpReply> GetReadiness(HttpCall call) {
-  const bool requires_default_lookups = RequiresDefaultLookups(call.query);
+  const bool requires_default_lookups = IsSwitchSet(call.query, "default_lookups");
+  const bool accepts_standby = IsSwitchSet(call.query, "standby");
   const node::Readiness readiness = co_await call.front_end.service.GetReadiness();
+  if (readiness.is_fenced && !accepts_standby)
+    co_return HttpReply{503, "text/plain", "not ready: the cluster's reads are not ON\n"};
   if (requires_default_lookups ? readiness.answers_default_lookups : readiness.is_ready)
     co_return HttpReply{200, "text/plain", "ok\n"};
   co_return HttpReply{503, "text/plain", fmt::format("not ready: {}\n", readiness.cause)};

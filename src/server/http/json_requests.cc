@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "protocol/label_json.h"
+#include "protocol/read_setting.h"
 #include "protocol/write_request.h"
 #include "server/http/json_reader.h"
 #include "server/resp/command_arguments.h"
@@ -153,6 +154,7 @@ pb::WriteRequest ParseJsonWrite(std::string body, const ClusterConfig& config) {
           {"filters", [&](JsonValue array) { ReadLabelRows(array, LabelKind::kFilter, request); }},
           {"delete_users", [&](JsonValue array) { ReadIds(array, request.mutable_deleted_user_ids()); }},
           {"exclude", read_exclusions},
+          {"model", [&](JsonValue value) { request.set_model(value.ReadString()); }},
           {"source", [&](JsonValue object) { ReadSource(object, *request.mutable_source()); }},
       });
   return request;
@@ -199,6 +201,7 @@ node::SearchRequest ParseJsonSearch(std::string body, const ClusterConfig& confi
           {"count", [&](JsonValue value) { request.count = value.ReadInteger(1, node::kMaxSearchCount); }},
           {"with_scores", [&](JsonValue value) { request.with_scores = value.ReadBoolean(); }},
           {"min_snapshot", [&](JsonValue value) { request.min_snapshot = value.ReadInteger(); }},
+          {"model", [&](JsonValue value) { request.model = value.ReadString(); }},
           {"after", [&](JsonValue object) { ReadCursor(object, request.after.emplace()); }},
           {"filter",
            [&](JsonValue value) { request.filter = ParseLabelJson(LabelKind::kFilter, value.ReadText()); }},
@@ -231,10 +234,19 @@ pb::SnapshotRequest ParseJsonSnapshot(std::string body) {
 
 pb::AdminRequest ParseJsonSettings(std::string body) {
   pb::AdminRequest request;
+  size_t setting_count = 0;
+  const auto read_reads = [&](JsonValue value) {
+    ++setting_count;
+    *request.mutable_reads() = ParseReadSetting(value.ReadString());
+  };
   const auto read_interval = [&](JsonValue value) {
+    ++setting_count;
     request.set_snapshot_interval_ms(value.ReadInteger(0, kMaxReplyInteger));
   };
-  ReadJsonBody(std::move(body), {{"snapshot_interval_ms", read_interval, kRequired}});
+  ReadJsonBody(std::move(body), {{"snapshot_interval_ms", read_interval}, {"reads", read_reads}});
+  if (setting_count != 1)
+    throw Error(ErrorCode::kInvalid, "the body has {} of snapshot_interval_ms and reads, but needs one",
+                setting_count);
   return request;
 }
 

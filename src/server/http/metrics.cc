@@ -40,8 +40,10 @@ class MetricList {
 
 void AddNodeMetrics(MetricList& list, const FrontEnd& front_end, const node::Readiness& readiness) {
   const ResourceUsage usage = front_end.runtime.GetResourceUsage();
-  list.AddValue("ready", "Whether /readyz passes", readiness.is_ready);
-  list.AddValue("default_lookups_ready", "Whether /readyz?default_lookups=1 passes",
+  list.AddValue("ready", "Whether /readyz?standby=1 passes", readiness.is_ready);
+  list.AddValue("reads_on", "Whether the cluster's reads are ON, as far as this node knows",
+                !readiness.is_fenced);
+  list.AddValue("default_lookups_ready", "Whether /readyz?standby=1&default_lookups=1 passes",
                 readiness.answers_default_lookups);
   list.AddValue("cpu_seconds_total", "CPU time of this node", usage.cpu_seconds, MetricType::Counter);
   list.AddValue("resident_bytes", "Memory of this node", usage.resident_bytes);

@@ -1,11 +1,13 @@
 #include "server/resp/command_arguments.h"
 
 #include <absl/container/inlined_vector.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 
 #include "protocol/history_limits.h"
 #include "protocol/label_json.h"
+#include "protocol/read_setting.h"
 #include "protocol/write_request.h"
 
 namespace snapknn::server {
@@ -101,6 +103,14 @@ class BlobReader {
   absl::InlinedVector<Blob, 4> blobs_;
 };
 
+std::string TakeLockOwner(OptionReader& reader) {
+  constexpr size_t kMaxOwnerBytes = 64;
+  std::string owner = reader.TakeValue();
+  if (owner.size() <= kMaxOwnerBytes && std::ranges::all_of(owner, absl::ascii_isgraph)) return owner;
+  throw Error(ErrorCode::kInvalid, "the owner is '{}', but must be at most {} visible ASCII characters",
+              TruncateText(owner), kMaxOwnerBytes);
+}
+
 std::string ParseSearchFilter(std::string_view json) {
   try {
     return ParseLabelJson(LabelKind::kFilter, json);
@@ -156,12 +166,14 @@ pb::WriteRequest ParseWrite(Arguments arguments) {
       request.mutable_source()->set_name(reader.TakeValue());
       request.mutable_source()->set_expected_offset(reader.TakeNumber(0, kMaxReplyInteger));
       request.mutable_source()->set_next_offset(reader.TakeNumber(0, kMaxReplyInteger));
+    } else if (reader.Accept("MODEL")) {
+      request.set_model(reader.TakeValue());
     } else if (reader.Accept("INITIALLOAD")) {
       request.set_is_initial_load(true);
     } else if (!blobs.AcceptFormat()) {
       reader.RejectNext(
           "REQUEST, FORMAT, ITEMS, EXPIREAT, LABELS, UPDATEITEMS, RELABEL, EXPIRE, USERS, FILTERS, DELUSERS, "
-          "EXCLUDE, SOURCE or INITIALLOAD");
+          "EXCLUDE, SOURCE, MODEL or INITIALLOAD");
     }
   }
   blobs.DecodeBlobs();
@@ -232,11 +244,14 @@ node::SearchRequest ParseSearch(Arguments arguments, LookupFormat& format) {
                        .item_id = reader.TakeNumber()};
     } else if (reader.Accept("EXCLUDE")) {
       blobs.TakeBlob("EXCLUDE ids", BlobType::kIds, &request.excluded_ids);
+    } else if (reader.Accept("MODEL")) {
+      request.model = reader.TakeValue();
     } else if (reader.Accept("FILTER")) {
       request.filter = ParseSearchFilter(reader.TakeValue());
     } else if (!blobs.AcceptFormat()) {
       reader.RejectNext(
-          "MINSNAPSHOT, COUNT, WITHSCORES, WITHCUTOFF, FORMAT, AFTER, EXCLUDE, FILTER, VECTOR, USER or ITEM");
+          "MINSNAPSHOT, COUNT, WITHSCORES, WITHCUTOFF, FORMAT, AFTER, EXCLUDE, FILTER, MODEL, VECTOR, USER "
+          "or ITEM");
     }
   }
   if (subject_count != 1)
@@ -370,8 +385,17 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   } else if (reader.Accept("FINALIZE")) {
     request.set_finalize_upgrade(true);
   } else if (reader.Accept("SET")) {
-    reader.Require("SNAPSHOT-INTERVAL");
-    request.set_snapshot_interval_ms(reader.TakeNumber(0, kMaxReplyInteger));
+    if (reader.Accept("READS")) {
+      *request.mutable_reads() =
+          ParseReadSetting(reader.Accept("MOVED") ? "MOVED " + reader.TakeValue() : reader.TakeValue());
+      if (reader.Accept("OWNER")) request.set_switch_owner(TakeLockOwner(reader));
+    } else {
+      if (!reader.Accept("SNAPSHOT-INTERVAL")) reader.RejectNext("SNAPSHOT-INTERVAL or READS");
+      request.set_snapshot_interval_ms(reader.TakeNumber(0, kMaxReplyInteger));
+    }
+  } else if (reader.Accept("LOCK-SWITCH")) {
+    request.mutable_lock_switch()->set_expected_owner(TakeLockOwner(reader));
+    request.mutable_lock_switch()->set_owner(TakeLockOwner(reader));
   } else if (reader.Accept("ADVANCE")) {
     pb::AdminRequest::Advance& advance = *request.mutable_advance();
     if (reader.Accept("POSITION")) advance.set_position(reader.TakeNumber());
@@ -381,7 +405,8 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   }
   if (reader.HasMore() || request.action_case() == pb::AdminRequest::ACTION_NOT_SET) {
     reader.RejectNext(
-        "DRAIN name [COPIES n], UNDRAIN name, REPLAN, FINALIZE, SET SNAPSHOT-INTERVAL ms, or ADVANCE "
+        "DRAIN name [COPIES n], UNDRAIN name, REPLAN, FINALIZE, SET SNAPSHOT-INTERVAL ms, SET READS value "
+        "[OWNER owner], LOCK-SWITCH expected_owner owner, or ADVANCE "
         "[POSITION p] [SNAPSHOT n] [TIME ms]");
   }
   return request;

@@ -419,6 +419,7 @@ void RespConnection::RunInfo(Arguments) {
       "# Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nserver_name:snapknn\r\nloading:0\r\n"
       "role:master\r\nconnected_clients:{}\r\ndimension:{}\r\nk:{}\r\nmetric:{}\r\n",
       front_end_.connection_count, config.space.dimension, config.k, GetMetricName(config.space.metric));
+  if (!config.model.empty()) text += fmt::format("model:{}\r\n", config.model);
   if (const uint64_t cluster_id = front_end_.service.GetClusterId(); cluster_id != 0)
     text += fmt::format("cluster_id:{:016x}\r\n", cluster_id);
   Reply([&](RespWriter& writer) { writer.WriteBulk(text); });

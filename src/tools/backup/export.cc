@@ -18,11 +18,13 @@ namespace snapknn::transfer {
 namespace {
 
 Manifest CreateManifest(const pb::ClusterStatus& cluster, const pb::SnapshotRecord& record) {
-  return {.dimension = cluster.dimension(),
+  return {.format_version = cluster.model().empty() ? kManifestVersion : kModelManifestVersion,
+          .dimension = cluster.dimension(),
           .k = cluster.k(),
           .metric = cluster.metric(),
           .window_ms = cluster.window_ms(),
           .exclusion_limit = cluster.exclusion_limit(),
+          .model = cluster.model(),
           .snapshot = record.snapshot(),
           .cutoff_position = record.cutoff_position(),
           .cutoff_time_ms = record.cutoff_time_ms(),

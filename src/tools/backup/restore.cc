@@ -1,9 +1,12 @@
 #include "tools/backup/restore.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <ctime>
 
 #include "base/error.h"
+#include "protocol/cluster_config.h"
 #include "protocol/time_limits.h"
 #include "tools/backup/feed_state.h"
 #include "tools/client/snapshot_lease.h"
@@ -20,7 +23,11 @@ std::string FormatSettings(uint32_t dimension, uint32_t k, const std::string& me
                      window_ms > 0 ? fmt::format(" --window {}ms", window_ms) : "");
 }
 
-void CheckSettings(const Manifest& manifest, const pb::ClusterStatus& cluster) {
+void CheckSettings(Manifest manifest, const pb::ClusterStatus& cluster, bool has_new_vectors) {
+  if (has_new_vectors) {
+    manifest.dimension = cluster.dimension();
+    manifest.metric = cluster.metric();
+  }
   std::string expected = FormatSettings(manifest.dimension, manifest.k, manifest.metric, manifest.window_ms);
   std::string actual =
       FormatSettings(cluster.dimension(), cluster.k(), cluster.metric(), cluster.window_ms());
@@ -30,7 +37,22 @@ void CheckSettings(const Manifest& manifest, const pb::ClusterStatus& cluster) {
   }
   if (actual == expected) return;
   throw Error(ErrorCode::kInvalid, "the backup has {}, but the cluster has {}{}", expected, actual,
-              manifest.dimension == cluster.dimension() ? "; --allow-other-settings accepts that" : "");
+              manifest.dimension == cluster.dimension() ? "; --allow-other-settings accepts that"
+                                                        : "; --users and --items take new vectors");
+}
+
+// Returns the model that the requests name. The backup's own vectors keep their model, if they have one.
+std::string SelectModel(const RestoreOptions& options, const Manifest& manifest,
+                        const pb::ClusterStatus& cluster, bool has_new_vectors) {
+  if (has_new_vectors || manifest.model.empty() ||
+      (cluster.model().empty() && options.allow_other_settings)) {
+    client::RequireModel(options.import.send.client, cluster);
+  } else if (const auto error = FindModelError("the backup's model", manifest.model, cluster.model())) {
+    throw Error(ErrorCode::kInvalid, "{}; {}", error->what(),
+                cluster.model().empty() ? "--allow-other-settings accepts that"
+                                        : "--users and --items take new vectors");
+  }
+  return cluster.model();
 }
 
 void CheckClusterIsEmpty(const pb::ClusterStatus& cluster) {
@@ -96,8 +118,9 @@ void CheckOffsetsAreUnused(const client::ClientOptions& connection, const client
   }
 }
 
-void VerifyChecksums(const std::filesystem::path& directory, const Manifest& manifest) {
-  std::vector names = {kItemVectorsFile, kItemIdsFile, kExpireTimesFile, kUserVectorsFile, kUserIdsFile};
+void VerifyChecksums(const std::filesystem::path& directory, const Manifest& manifest, bool has_new_vectors) {
+  std::vector names = {kItemIdsFile, kExpireTimesFile, kUserIdsFile};
+  if (!has_new_vectors) names.insert(names.begin(), {kItemVectorsFile, kUserVectorsFile});
   if (manifest.format_version > 1)
     names.insert(names.end(), {kExcludedUserIdsFile, kExcludedItemIdsFile, kOffsetsFile});
   if (manifest.format_version > 3) names.insert(names.end(), {kItemLabelsFile, kUserFiltersFile});
@@ -126,6 +149,41 @@ ImportInput ListRowFiles(const std::filesystem::path& directory, const Manifest&
     input.users.labels = {directory / kUserFiltersFile};
   }
   return input;
+}
+
+void CheckMatch(const RestoreOptions& options, RowKind kind, const BackupColumns::Match& match) {
+  if (match.unknown_row_count > 0)
+    fmt::print(stderr, "note: {} {}s are skipped, because the backup lacks their IDs\n",
+               match.unknown_row_count, GetKindName(kind));
+  if (match.missing_id_count == 0) return;
+  const std::string text = fmt::format(
+      "{0} {1}s of the backup have no vector in --{1}s; the first has ID {2}", match.missing_id_count,
+      GetKindName(kind),
+      options.import.input.table.has_signed_ids ? std::to_string(static_cast<int64_t>(match.first_missing_id))
+                                                : std::to_string(match.first_missing_id));
+  if (!options.drops_missing_rows)
+    throw Error(ErrorCode::kInvalid, "{}. Add their vectors, or leave them out with --drop-missing", text);
+  fmt::print(stderr, "warning: {}. They are left out\n", text);
+}
+
+// Returns the plan that sends the rows of the options' files with the other columns of `backup_files`.
+ImportPlan PlanNewVectors(const RestoreOptions& options, const Manifest& manifest,
+                          const ImportInput& backup_files, const pb::ClusterStatus& cluster) {
+  uint64_t content_hash = 0;
+  for (const auto& [name, checksum] : manifest.file_checksums)
+    content_hash = XXH3_64bits_withSeed(checksum.data(), checksum.size(), content_hash);
+  ImportOptions import = options.import;
+  import.input.joined_backup = std::make_shared<JoinedBackup>(
+      JoinedBackup{{RowKind::kItem, backup_files.items}, {RowKind::kUser, backup_files.users}, content_hash});
+  ImportPlan plan = CheckInput(import, cluster);
+  for (const RowSource& source : plan.sources) {
+    if (!source.has_ids)
+      fmt::print(stderr, "note: without --{}-ids, the row indices of {} are its IDs\n",
+                 GetKindName(source.kind), source.name);
+  }
+  CheckMatch(options, RowKind::kItem, plan.item_match);
+  CheckMatch(options, RowKind::kUser, plan.user_match);
+  return plan;
 }
 
 // Returns the request for a snapshot at `cutoff_time_ms` that has the time source of the backup's snapshot.
@@ -164,32 +222,38 @@ pb::AdminRequest::Advance ComputeAdvance(const Manifest& manifest, int64_t now_m
 }
 
 void RunRestore(const RestoreOptions& options) {
-  const Manifest manifest = ReadManifest(options.directory);
-  client::Client client(options.send.client);
+  Manifest manifest = ReadManifest(options.directory);
+  SendOptions send = options.import.send;
+  const bool has_new_vectors =
+      !options.import.input.items.vectors.empty() || !options.import.input.users.vectors.empty();
+  client::Client client(send.client);
   client.CheckEndpoints();
   const pb::ClusterStatus cluster = client.GetStatus();
-  if (!options.allow_other_settings) CheckSettings(manifest, cluster);
-  if (!exists(options.send.progress_file)) CheckClusterIsEmpty(cluster);
+  if (!options.allow_other_settings) CheckSettings(manifest, cluster, has_new_vectors);
+  send.client.model = SelectModel(options, manifest, cluster, has_new_vectors);
+  if (!exists(send.progress_file)) CheckClusterIsEmpty(cluster);
 
-  VerifyChecksums(options.directory, manifest);
-  ImportPlan plan =
-      CheckInput({.send = options.send, .input = ListRowFiles(options.directory, manifest)}, cluster);
+  VerifyChecksums(options.directory, manifest, has_new_vectors);
+  const ImportInput backup_files = ListRowFiles(options.directory, manifest);
+  ImportPlan plan = has_new_vectors ? PlanNewVectors(options, manifest, backup_files, cluster)
+                                    : CheckInput({.send = send, .input = backup_files}, cluster);
+  manifest.item_count -= plan.item_match.missing_id_count;
   const bool has_feed_state = manifest.format_version > 1;
   const client::SourceOffsets offsets =
       has_feed_state ? ReadOffsetsFile(options.directory / kOffsetsFile) : client::SourceOffsets();
   if (has_feed_state) {
-    plan.exclusion_batches = PlanExclusions(formats::ArrayFile(options.directory / kExcludedUserIdsFile),
-                                            formats::ArrayFile(options.directory / kExcludedItemIdsFile),
-                                            options.send.batch_bytes);
+    plan.exclusion_batches =
+        PlanExclusions(formats::ArrayFile(options.directory / kExcludedUserIdsFile),
+                       formats::ArrayFile(options.directory / kExcludedItemIdsFile), send.batch_bytes);
   }
-  ImportProgress progress(options.send.progress_file, cluster.cluster_id(), plan, options.send.may_resend);
+  ImportProgress progress(send.progress_file, cluster.cluster_id(), plan, send.may_resend);
   if (!progress.IsResumed()) {
     CheckClusterIsEmpty(client.GetStatus());
-    CheckOffsetsAreUnused(options.send.client, offsets);
+    CheckOffsetsAreUnused(send.client, offsets);
   }
   if (!options.allow_other_settings) CheckReplayClock(manifest, cluster, plan);
   CheckCapacity(plan, progress, client.GetStatus());
-  if (options.is_dry_run) {
+  if (options.import.is_dry_run) {
     fmt::print("The backup of snapshot {} is intact. Nothing was sent (--dry-run).\n", manifest.snapshot);
     return;
   }
@@ -205,22 +269,21 @@ void RunRestore(const RestoreOptions& options) {
                 "the cluster reports no time: it has no majority, or runs an earlier release");
   *request.mutable_advance() = ComputeAdvance(manifest, now_ms);
   client.RunAdminAction(request);
-  SendBatches(plan, options.send, progress);
+  SendBatches(plan, send, progress);
   if (has_feed_state) {
     SendExclusions(formats::ArrayFile(options.directory / kExcludedUserIdsFile),
-                   formats::ArrayFile(options.directory / kExcludedItemIdsFile), plan.exclusion_batches,
-                   options.send, progress);
-    SendOffsets(offsets, options.send);  // A consumer that sees its offset may rely on all rows before it.
+                   formats::ArrayFile(options.directory / kExcludedItemIdsFile), plan.exclusion_batches, send,
+                   progress);
+    SendOffsets(offsets, send);  // A consumer that sees its offset may rely on all rows before it.
   }
   // The empty write follows all others, and gives even a backup without rows a snapshot with an advanced
   // number.
-  const pb::SnapshotRecord record =
-      WaitForPosition(options.send.client, client.SendWrite({}),
-                      CreateSnapshotRequest(manifest, request.advance().cutoff_time_ms()));
+  const pb::SnapshotRecord record = WaitForPosition(
+      send.client, client.SendWrite({}), CreateSnapshotRequest(manifest, request.advance().cutoff_time_ms()));
   PrintPublication(record);
   if (!options.allow_other_settings && cluster.snapshot_interval_ms() == 0)
     CheckRestoredTime(manifest, record);
-  PublishAtUnixTime(manifest, client, options.send.client);
+  PublishAtUnixTime(manifest, client, send.client);
   progress.RemoveFile();
 }
 

@@ -11,10 +11,11 @@
 namespace snapknn::transfer {
 
 struct RestoreOptions {
-  SendOptions send;
+  // If its input names any files, they have the vectors. Otherwise only its SendOptions apply.
+  ImportOptions import;
   std::filesystem::path directory;
-  bool is_dry_run = false;
-  // The cluster's k, metric, window and exclusion limit may differ from the backup's.
+  bool drops_missing_rows = false;  // The IDs of the backup that have no new vector are left out.
+  // The cluster's k, metric, window, exclusion limit and lack of a model may differ from the backup's.
   bool allow_other_settings = false;
 };
 

@@ -1,6 +1,7 @@
 #include "tools/client/client.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
@@ -27,7 +28,7 @@ class Command {
     return *this;
   }
 
-  void AddJson(std::string json) { arguments_.push_back(texts_.emplace_back(std::move(json))); }
+  void AddText(std::string text) { arguments_.push_back(texts_.emplace_back(std::move(text))); }
 
   const std::vector<std::string_view>& GetArguments() const { return arguments_; }
 
@@ -170,7 +171,7 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
     command.AddArguments("ITEMS", request.item_ids(), request.item_vectors());
     if (request.has_expire_times()) command.AddArguments("EXPIREAT", request.expire_times());
     if (!request.item_labels().empty())
-      command.AddArguments("LABELS").AddJson(
+      command.AddArguments("LABELS").AddText(
           FormatColumnJson(LabelKind::kLabels, GetItemLabels(request), request.item_ids()));
   }
   if (!request.expired_item_ids().empty()) command.AddArguments("EXPIRE", request.expired_item_ids());
@@ -184,14 +185,16 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
   }
   if (const std::string& ids = request.relabeled_item_ids(); !ids.empty())
     command.AddArguments("RELABEL", ids)
-        .AddJson(FormatColumnJson(LabelKind::kLabels, GetRelabeledLabels(request), ids));
+        .AddText(FormatColumnJson(LabelKind::kLabels, GetRelabeledLabels(request), ids));
   if (const std::string& ids = request.filtered_user_ids(); !ids.empty())
     command.AddArguments("FILTERS", ids)
-        .AddJson(FormatColumnJson(LabelKind::kFilter, GetUserFilters(request), ids));
+        .AddText(FormatColumnJson(LabelKind::kFilter, GetUserFilters(request), ids));
   if (request.has_source()) {
     const pb::WriteRequest::Source& source = request.source();
     command.AddArguments("SOURCE", source.name(), source.expected_offset(), source.next_offset());
   }
+  if (const std::string& model = channel_->GetOptions().model; !model.empty())
+    command.AddArguments("MODEL", model);
   if (request.is_initial_load()) command.AddArguments("INITIALLOAD");
   for (uint64_t completed_count = 0;;) {
     try {
@@ -236,8 +239,10 @@ SearchResult Client::SearchItems(const SearchQuery& query) {
   if (query.after) command.AddArguments("AFTER", query.after->score, query.after->item_id);
   if (!query.excluded_item_ids.empty()) command.AddArguments("EXCLUDE", ViewBytes(query.excluded_item_ids));
   if (!query.filter.empty())
-    command.AddArguments("FILTER").AddJson(FormatLabelJson(LabelKind::kFilter, query.filter));
+    command.AddArguments("FILTER").AddText(FormatLabelJson(LabelKind::kFilter, query.filter));
   if (!query.vector.empty()) command.AddArguments("VECTOR", ViewBytes(query.vector));
+  if (const std::string& model = channel_->GetOptions().model; !model.empty())
+    command.AddArguments("MODEL", model);
   if (query.user_id) command.AddArguments("USER", *query.user_id);
   if (query.item_id) command.AddArguments("ITEM", *query.item_id);
   RespReply reply = channel_->RunCommand(command.GetArguments());
@@ -264,6 +269,15 @@ pb::SnapshotRecord Client::TakeSnapshot(const pb::SnapshotRequest& request) {
   if (const std::optional<uint64_t> snapshot = ParseUnpublishedNumber(reply))
     return WaitForRecord(*channel_, Command("KNN.INFO").AddArguments("SNAPSHOT", *snapshot));
   return ConvertRecord<pb::SnapshotRecord>(std::move(reply));
+}
+
+uint64_t Client::RequestSnapshot(std::chrono::milliseconds timeout) {
+  Command command("KNN.SNAPSHOT");
+  command.AddArguments("KEEPTIME", "TIMEOUT",
+                       std::clamp<int64_t>(timeout.count(), 1, channel_->GetWaitTimeoutMs()));
+  RespReply reply = channel_->RunCommand(command.GetArguments(), {.returns_unpublished = true});
+  if (const std::optional<uint64_t> snapshot = ParseUnpublishedNumber(reply)) return *snapshot;
+  return ConvertRecord<pb::SnapshotRecord>(std::move(reply)).snapshot();
 }
 
 pb::SnapshotRecord Client::GetRecord(const pb::RecordRequest& request) {
@@ -351,6 +365,15 @@ void Client::RunAdminAction(const pb::AdminRequest& request) {
   if (request.has_finalize_upgrade()) command.AddArguments("FINALIZE");
   if (request.has_snapshot_interval_ms())
     command.AddArguments("SET", "SNAPSHOT-INTERVAL", request.snapshot_interval_ms());
+  if (request.has_reads()) {
+    command.AddArguments("SET", "READS", pb::ReadSetting::Mode_Name(request.reads().mode()));
+    if (!request.reads().destinations().empty())
+      command.AddText(absl::StrJoin(request.reads().destinations(), ","));
+    if (!request.switch_owner().empty()) command.AddArguments("OWNER", request.switch_owner());
+  }
+  if (request.has_lock_switch())
+    command.AddArguments("LOCK-SWITCH", request.lock_switch().expected_owner(),
+                         request.lock_switch().owner());
   if (request.has_advance()) {
     const pb::AdminRequest::Advance& advance = request.advance();
     command.AddArguments("ADVANCE", "POSITION", advance.position(), "SNAPSHOT", advance.snapshot(), "TIME",
@@ -369,6 +392,11 @@ std::vector<Client> CreateClients(const ClientOptions& options, size_t client_co
   std::vector<Client> clients;
   for (size_t index = 0; index < client_count; ++index) clients.emplace_back(RotateEndpoints(options, index));
   return clients;
+}
+
+void RequireModel(const ClientOptions& options, const pb::ClusterStatus& cluster) {
+  const auto model = options.model.empty() ? std::nullopt : std::optional(options.model);
+  if (const auto error = FindModelError("--model", model, cluster.model())) throw Error(*error);
 }
 
 }  // namespace snapknn::client

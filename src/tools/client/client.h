@@ -97,6 +97,9 @@ class Client {
   // A retry takes another cutoff, so one call may publish several snapshots.
   pb::SnapshotRecord TakeSnapshot(const pb::SnapshotRequest& request = {});
   pb::SnapshotRecord GetRecord(const pb::RecordRequest& request = {});
+  // Takes a cutoff without advancing the clock of a replay. Returns the snapshot's number once it is
+  // published, or after at most `timeout`.
+  uint64_t RequestSnapshot(std::chrono::milliseconds timeout);
 
   pb::SnapshotHistory GetHistory(const pb::HistoryRequest& request);
 
@@ -126,5 +129,8 @@ ClientOptions RotateEndpoints(ClientOptions options, size_t index);
 
 // Returns clients that are spread over the endpoints.
 std::vector<Client> CreateClients(const ClientOptions& options, size_t client_count);
+
+// Throws Error(kInvalid) unless `options` names the model of `cluster`, or neither has one.
+void RequireModel(const ClientOptions& options, const pb::ClusterStatus& cluster);
 
 }  // namespace snapknn::client

@@ -13,6 +13,7 @@
 #include "net/address.h"
 #include "net/socket.h"
 #include "net/tls.h"
+#include "protocol/cluster_config.h"
 
 namespace snapknn::client {
 namespace {
@@ -71,11 +72,15 @@ Task<> ClientConnection::OpenSession() {
 Task<> ClientConnection::CheckClusterId() {
   RespReply reply = co_await ExchangeCommand({"INFO"});
   reply.ThrowIfError();
+  std::string cluster_id;
+  std::string model;
   for (absl::string_view line : absl::StrSplit(reply.GetString(), "\r\n")) {
-    if (absl::ConsumePrefix(&line, "cluster_id:")) {
-      co_return options_.identity->CheckClusterId(endpoint_, std::string(line));
-    }
+    if (absl::ConsumePrefix(&line, "cluster_id:")) cluster_id = std::string(line);
+    if (absl::ConsumePrefix(&line, "model:")) model = std::string(line);
   }
+  if (const auto error = FindModelError("--model", options_.model, model); error && !options_.model.empty())
+    throw Error(*error);
+  if (!cluster_id.empty()) co_return options_.identity->CheckClusterId(endpoint_, cluster_id);
   // The node has never joined. Its status comes from the coordinator, or is an error that names the cause.
   reply = co_await ExchangeCommand({"KNN.STATUS", "NOPROBE"});
   reply.ThrowIfError();

@@ -39,6 +39,7 @@ void CheckRowIndicesAreUnused(const ImportPlan& plan, const ImportProgress& prog
 void RunImport(const ImportOptions& options) {
   client::Client client(options.send.client);
   client.CheckEndpoints();
+  client::RequireModel(options.send.client, client.GetStatus());
   const ImportPlan plan = CheckInput(options, client.GetStatus());
   if (plan.item_count_without_time > 0) {
     fmt::print(stderr, "note: {} of {} items have no expire time, and never expire; the first is in {}\n",

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <optional>
 #include <span>
@@ -28,6 +29,8 @@ constexpr size_t kTextBytesPerByte = 4;
 constexpr size_t kMaxTextBytes = 16 << 20;
 // Bounds the decoded size of a chunk of short text, such as sparse vectors.
 constexpr size_t kMaxDecodedTextBytes = 8 << 20;
+// Bounds the labels that a backup adds to a chunk.
+constexpr size_t kMaxJoinedLabelBytes = 64 << 20;
 
 uint64_t HashRows(const RowSource& source, const RowBatch& rows) {
   auto hash = static_cast<uint64_t>(source.kind);
@@ -67,6 +70,7 @@ formats::TableOptions SelectTableOptions(const ImportInput& input, RowKind kind,
   if (input.ignored_columns.contains(table.expire_column) ||
       files.ignored_columns.contains(table.expire_column))
     table.expire_column.clear();
+  if (input.joined_backup) table.expire_column.clear();
   if (!input.items.vectors.empty() && !input.users.vectors.empty())
     table.flag_prefix = fmt::format("--{}-", GetKindName(kind));
   return table;
@@ -160,18 +164,57 @@ class SourceValidator {
 void ApplyDigest(ChunkDigest digest, PlannedBatch& batch, ImportPlan& plan) {
   const bool has_items = plan.sources[batch.source_index].kind == RowKind::kItem;
   batch.is_superseded = std::move(digest.is_superseded);
-  batch.key = batch.content_hash;
+  batch.key = batch.content_hash + (plan.joined_backup ? plan.joined_backup->content_hash : 0);
   for (size_t row = 0; row < batch.is_superseded.size(); ++row) {
     if (batch.is_superseded[row]) {
       batch.key = MixBits(batch.key + row + 1);
       ++plan.superseded_row_count;
       continue;
     }
+    if (plan.joined_backup) digest.ids[batch.row_count] = digest.ids[row];
     ++batch.row_count;
     if (has_items && digest.lacks_expire_time[row] && plan.item_count_without_time++ == 0)
       plan.first_path_without_time = digest.path;
   }
   (has_items ? plan.item_count : plan.user_count) += batch.row_count;
+  if (!plan.joined_backup) return;
+  digest.ids.resize(batch.row_count);
+  batch.backup_rows = std::move(digest.ids);
+}
+
+RowBatch ReadBackupColumns(const ImportPlan& plan, const PlannedBatch& batch) {
+  return plan.joined_backup->GetColumns(plan.sources[batch.source_index].kind)
+      .ReadColumns(batch.backup_rows, plan.rules);
+}
+
+// Checks the backup's columns, and sets the counts that depend on them.
+void SummarizeBackupColumns(ImportPlan& plan, ParallelRunner& runner) {
+  plan.superseded_row_count -= plan.item_match.unknown_row_count + plan.user_match.unknown_row_count;
+  std::atomic<uint64_t> expired_row_count = 0;
+  const JobStream stream = [&, next = plan.batches.begin()]() mutable -> Job {
+    if (next == plan.batches.end()) return {};
+    return [&, batch = next++](size_t) {
+      const RowBatch rows = ReadBackupColumns(plan, *batch);
+      batch->mean_label_bytes =
+          static_cast<double>(rows.labels.size()) / std::max<uint64_t>(batch->row_count, 1);
+      expired_row_count +=
+          std::ranges::count_if(rows.expire_times, [&](int64_t time) { return plan.IsExpired(time); });
+    };
+  };
+  RunJobStreams({stream}, runner);
+  plan.expired_row_count = expired_row_count;
+}
+
+void AddBackupColumns(RowBatch columns, pb::WriteRequest& request) {
+  if (!request.item_ids().empty()) {
+    request.set_expire_times(std::string(ViewBytes(columns.expire_times)));
+    request.set_item_label_ends(std::move(columns.label_ends));
+    request.set_item_labels(std::move(columns.labels));
+  } else if (!columns.labels.empty()) {
+    request.set_filtered_user_ids(request.user_ids());
+    request.set_user_filter_ends(std::move(columns.label_ends));
+    request.set_user_filters(std::move(columns.labels));
+  }
 }
 
 // Returns the blob of `values` without the superseded rows.
@@ -203,14 +246,23 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
                             .has_window = cluster.window_ms() > 0,
                             .is_on_unix_time = IsOnUnixTime(cluster.snapshot_interval_ms(), cutoff_time_ms),
                             .is_restore = input.is_restore,
+                            .reads_only_vectors = input.joined_backup != nullptr,
                             .expire_column = input.table.expire_column,
                             .ignored_columns = input.ignored_columns,
                             .dimension_origin = input.dimension_origin},
-                  .batch_bytes = batch_bytes};
-  const formats::ChunkSize chunk_size{
+                  .batch_bytes = batch_bytes,
+                  .joined_backup = input.joined_backup};
+  formats::ChunkSize chunk_size{
       .row_count = std::max<size_t>(batch_bytes / ComputeRowBytes(cluster.dimension()), 1),
       .text_bytes = std::clamp<size_t>(kTextBytesPerByte * batch_bytes, 1, kMaxTextBytes),
       .text_row_count = std::max(batch_bytes, kMaxDecodedTextBytes) / ComputeRowBytes(cluster.dimension())};
+  if (const JoinedBackup* backup = input.joined_backup.get()) {
+    const size_t max_row_count =
+        1 + kMaxJoinedLabelBytes /
+                (1 + std::max(backup->items.GetMaxLabelLineBytes(), backup->users.GetMaxLabelLineBytes()));
+    chunk_size.row_count = std::min(chunk_size.row_count, max_row_count);
+    chunk_size.text_row_count = std::min(chunk_size.text_row_count, max_row_count);
+  }
   const auto list_sources = [&](RowKind kind, const InputFiles& files) {
     const formats::TableOptions table = SelectTableOptions(input, kind, files);
     if (input.is_restore) return std::vector{CreateBackupSource(kind, files, table, chunk_size)};
@@ -238,8 +290,13 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
 
   MarkSupersededRows(std::span(digests).first(item_batch_count));
   MarkSupersededRows(std::span(digests).subspan(item_batch_count));
+  if (plan.joined_backup) {
+    plan.item_match = plan.joined_backup->items.MatchRows(std::span(digests).first(item_batch_count));
+    plan.user_match = plan.joined_backup->users.MatchRows(std::span(digests).subspan(item_batch_count));
+  }
   for (size_t index = 0; index < digests.size(); ++index)
     ApplyDigest(std::move(digests[index]), plan.batches[index], plan);
+  if (plan.joined_backup) SummarizeBackupColumns(plan, runner);
   return plan;
 }
 
@@ -299,12 +356,13 @@ pb::WriteRequest BuildWriteRequest(const ImportPlan& plan, const PlannedBatch& b
     if (plan.rules.is_restore ? !rows.labels.empty() : source.has_labels)
       request.set_filtered_user_ids(request.user_ids());
     SelectLabels(rows, batch, request.mutable_user_filter_ends(), request.mutable_user_filters());
-    return request;
+  } else {
+    request.set_item_ids(SelectRows(rows.ids, batch));
+    request.set_item_vectors(SelectRows(rows.vectors, batch));
+    if (!rows.expire_times.empty()) request.set_expire_times(SelectRows(rows.expire_times, batch));
+    SelectLabels(rows, batch, request.mutable_item_label_ends(), request.mutable_item_labels());
   }
-  request.set_item_ids(SelectRows(rows.ids, batch));
-  request.set_item_vectors(SelectRows(rows.vectors, batch));
-  if (!rows.expire_times.empty()) request.set_expire_times(SelectRows(rows.expire_times, batch));
-  SelectLabels(rows, batch, request.mutable_item_label_ends(), request.mutable_item_labels());
+  if (plan.joined_backup) AddBackupColumns(ReadBackupColumns(plan, batch), request);
   return request;
 }
 

@@ -10,10 +10,20 @@
 
 #include "base/parallel.h"
 #include "protocol/api.pb.h"
+#include "tools/import/backup_columns.h"
 #include "tools/import/row_batch.h"
 #include "tools/import/row_source.h"
 
 namespace snapknn::transfer {
+
+// A backup that supplies all but the vectors. The rows whose IDs it lacks are skipped.
+struct JoinedBackup {
+  const BackupColumns& GetColumns(RowKind kind) const { return kind == RowKind::kItem ? items : users; }
+
+  BackupColumns items;
+  BackupColumns users;
+  uint64_t content_hash = 0;
+};
 
 struct ImportInput {
   InputFiles items;
@@ -23,6 +33,7 @@ struct ImportInput {
   bool may_files_conflict = false;      // Two files may have different rows for one ID.
   NameSet ignored_columns;
   bool is_restore = false;
+  std::shared_ptr<const JoinedBackup> joined_backup;
   std::string dimension_origin = "the cluster";  // The error for another dimension names it.
   std::filesystem::path progress_file;           // It is no input, even if a directory or a glob includes it.
 };
@@ -34,10 +45,11 @@ struct PlannedBatch {
   size_t chunk_index = 0;
   std::optional<RowBatch> cached_rows;
   uint64_t content_hash = 0;
-  std::vector<bool> is_superseded;  // Each entry says whether a later row has that row's ID.
-  uint64_t row_count = 0;           // It counts the rows that are not superseded, and may be 0.
-  double mean_label_bytes = 0;      // Of the encoded labels or filter of one row.
-  uint64_t key = 0;                 // It identifies the contents of those rows.
+  std::vector<bool> is_superseded;    // Each entry says whether a later row has that row's ID.
+  uint64_t row_count = 0;             // It counts the rows that are not superseded, and may be 0.
+  double mean_label_bytes = 0;        // Of the encoded labels or filter of one row.
+  std::vector<uint64_t> backup_rows;  // With a JoinedBackup, its index of each row that is not superseded.
+  uint64_t key = 0;                   // It identifies the contents of those rows.
 };
 
 // Every ID occurs in one batch, so the batches give the same result in any order.
@@ -51,6 +63,9 @@ struct ImportPlan {
   std::vector<RowSource> sources;
   std::vector<PlannedBatch> batches;            // They are ordered by source and chunk.
   std::vector<PlannedBatch> exclusion_batches;  // Only a restore has them.
+  std::shared_ptr<const JoinedBackup> joined_backup;
+  BackupColumns::Match item_match;
+  BackupColumns::Match user_match;
   uint64_t item_count = 0;
   uint64_t user_count = 0;
   uint64_t item_count_without_time = 0;

@@ -24,6 +24,7 @@ void VisitFields(ManifestType& manifest, auto visit) {
   visit("metric", manifest.metric);
   visit("window_ms", manifest.window_ms);
   if (manifest.format_version > 1) visit("exclusion_limit", manifest.exclusion_limit);
+  if (manifest.format_version >= kModelManifestVersion) visit("model", manifest.model);
   visit("snapshot", manifest.snapshot);
   visit("cutoff_position", manifest.cutoff_position);
   visit("cutoff_time_ms", manifest.cutoff_time_ms);
@@ -55,9 +56,9 @@ json::object ConvertToJson(const Manifest& manifest) {
 Manifest ParseManifest(std::string_view text) {
   const json::value document = json::parse(text);
   Manifest manifest{.format_version = json::value_to<int>(document.at("format_version"))};
-  if (manifest.format_version < 1 || manifest.format_version > kManifestVersion) {
+  if (manifest.format_version < 1 || manifest.format_version > kModelManifestVersion) {
     throw Error(ErrorCode::kInvalid, "format_version is {}, but this program reads versions 1 to {}",
-                manifest.format_version, kManifestVersion);
+                manifest.format_version, kModelManifestVersion);
   }
   VisitFields(manifest,
               [&]<typename T>(const char* name, T& value) { value = json::value_to<T>(document.at(name)); });

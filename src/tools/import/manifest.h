@@ -27,6 +27,8 @@ constexpr const char* kUserFiltersFile = "user_filters.jsonl";
 // Version 1 has no exclusion limit, exclusions, offsets or list lengths. Version 2 has no time source.
 // Version 3 has no labels or filters.
 constexpr int kManifestVersion = 4;
+// Only the export of a cluster with a model has this version, so that release 0.6.0 reads all others.
+constexpr int kModelManifestVersion = 5;
 
 struct Manifest {
   int format_version = kManifestVersion;
@@ -35,6 +37,7 @@ struct Manifest {
   std::string metric;
   uint64_t window_ms = 0;
   uint32_t exclusion_limit = 0;
+  std::string model;
 
   uint64_t snapshot = 0;
   uint64_t cutoff_position = 0;

@@ -49,9 +49,7 @@ class RowChecker {
                       : fmt::format("add {} (-1: never)", formats::QuoteText(rules_.expire_column)));
     }
     const int64_t time_ms = *row.expire_time_ms;
-    if (rules_.is_restore && time_ms > kMaxExpireTimeMs) return kNeverExpires;
-    // A cluster on Unix time refuses a replay's times below kMinUnixTimeMs, which expires the item as well.
-    if (rules_.is_restore && rules_.is_on_unix_time && time_ms >= 0) return std::max(time_ms, kMinUnixTimeMs);
+    if (rules_.is_restore) return ConvertRestoredTime(rules_, time_ms);
     if (const auto problem = DescribeInvalidExpireTime(time_ms, rules_.is_on_unix_time))
       throw Error(ErrorCode::kInvalid, "{}", *problem);
     if (!source_.has_exported_times && IsCalendarNumber(time_ms)) {
@@ -70,6 +68,12 @@ class RowChecker {
 
 }  // namespace
 
+int64_t ConvertRestoredTime(const RowRules& rules, int64_t time_ms) {
+  if (time_ms > kMaxExpireTimeMs) return kNeverExpires;
+  // A cluster on Unix time refuses a replay's times below kMinUnixTimeMs, which expires the item as well.
+  return rules.is_on_unix_time && time_ms >= 0 ? std::max(time_ms, kMinUnixTimeMs) : time_ms;
+}
+
 RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk, const RowRules& rules,
                       size_t row_count_hint) {
   const RowChecker checker(source, rules);
@@ -85,10 +89,10 @@ RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk,
   };
   chunk([&](const formats::TableRow& row) {
     checker.CheckVector(row.vector);
-    time_checker.CheckRow(row);
+    if (!rules.reads_only_vectors) time_checker.CheckRow(row);
     if (batch.path.empty()) batch.path = row.path;
     for (const std::string_view column : row.unread_columns) add_unread_column(column);
-    const int64_t expire_time_ms = checker.ResolveExpireTime(row);
+    const int64_t expire_time_ms = rules.reads_only_vectors ? kNeverExpires : checker.ResolveExpireTime(row);
     SetColumnRow(batch.label_ends, batch.labels, batch.ids.size(), row.labels);
     batch.has_label_column |= row.has_label_column;
     batch.ids.push_back(row.id);

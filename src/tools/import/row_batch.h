@@ -22,9 +22,10 @@ struct RowRules {
   Space space;
   bool has_window = false;
   bool is_on_unix_time = false;
-  bool is_restore = false;    // Expire times outside the range of the cluster are converted, not refused.
-  std::string expire_column;  // Error messages name it.
-  NameSet ignored_columns;    // The user has confirmed that these hold no expire times.
+  bool is_restore = false;  // Expire times outside the range of the cluster are converted, not refused.
+  bool reads_only_vectors = false;  // A backup has the other columns.
+  std::string expire_column;        // Error messages name it.
+  NameSet ignored_columns;          // The user has confirmed that these hold no expire times.
   std::string dimension_origin;
 };
 
@@ -42,6 +43,9 @@ struct RowBatch {
   ExpireTimeSummary time_summary;
   NameSet unread_columns;  // It omits the ignored columns.
 };
+
+// Returns the time to send for an expire time of a backup.
+int64_t ConvertRestoredTime(const RowRules& rules, int64_t time_ms);
 
 // Throws Error(kInvalid), naming the file and the first invalid row. `row_count_hint` only saves
 // reallocations.

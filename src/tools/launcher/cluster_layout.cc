@@ -24,8 +24,9 @@ constexpr uint32_t kDefaultNodeCount = 3;
 constexpr uint32_t kMetadataMemberCount = 3;
 constexpr size_t kEndpointsPerProcess = 3;
 constexpr const char* kShardHashFlag = "--shard-hash";
-constexpr std::array<std::string_view, 7> kFixedSettings{
-    "--dimension", "--k", "--metric", "--window", "--shard-count", "--exclusion-limit", kShardHashFlag};
+constexpr std::array<std::string_view, 8> kFixedSettings{"--model",           "--dimension", "--k",
+                                                         "--metric",          "--window",    "--shard-count",
+                                                         "--exclusion-limit", kShardHashFlag};
 constexpr const char* kFailureTimeoutFlag = "--failure-timeout";
 constexpr const char* kMemoryLimitFlag = "--memory-limit";
 constexpr const char* kDiskLimitFlag = "--disk-limit";
@@ -92,7 +93,7 @@ ClusterFile UpdateSettings(const fs::path& directory, const LaunchOptions& optio
       require_change(flag, value, GetShardHashName(ShardHash::kSplitMix64));
       continue;
     }
-    require_change(flag, value, cluster.settings[flag]);
+    require_change(flag, value, cluster.settings.contains(flag) ? cluster.settings[flag] : "none");
     cluster.settings[flag] = value;
   }
   if (options.threads_per_node != 0) {

@@ -185,6 +185,7 @@ void StopLocalCluster(const fs::path& directory) {
 
 client::ClientOptions GetClientOptions(const ClusterFile& cluster) {
   client::ClientOptions options{.endpoints = cluster.ListEndpoints(), .tls_ca_file = cluster.tls_ca_file};
+  if (cluster.settings.contains("--model")) options.model = cluster.settings.at("--model");
   if (!cluster.password_file.empty()) {
     options.password = net::ReadSecretFile(cluster.password_file);
     absl::StripAsciiWhitespace(&options.password);

@@ -11,6 +11,7 @@
 
 #include "metadata/supervisor/supervisor_client.h"
 #include "net/tls.h"
+#include "protocol/read_setting.h"
 #include "tools/client/client.h"
 #include "tools/launcher/certificates.h"
 #include "tools/launcher/cluster_layout.h"
@@ -33,8 +34,9 @@ client::ClientOptions GetNodeClientOptions(const ClusterFile& cluster, const Pro
 
 void ProbeNode(const ClusterFile& cluster, const ProcessEntry& entry) {
   client::Client client(GetNodeClientOptions(cluster, entry));
-  client.GetRecord();
-  client.GetLists(std::array<uint64_t, 1>{0});
+  const uint64_t snapshot = client.GetRecord().snapshot();
+  const bool is_fenced = IsFenced(GetReadSetting(client.GetStatus()));
+  client.GetLists(std::array<uint64_t, 1>{0}, is_fenced ? std::optional(snapshot) : std::nullopt);
 }
 
 void ProbeMetadataMember(const ClusterFile& cluster, const ProcessEntry& entry) {

@@ -18,12 +18,13 @@ from snapknn.arrays import Values
 from snapknn.batches import ProgressCallback, send_batches
 from snapknn.connections import Argument, ConnectionPool, UnpublishedError, check_ca_file
 from snapknn.dispatcher import Dispatcher
-from snapknn.errors import InvalidError, UnavailableError, UnknownOutcomeError
+from snapknn.errors import GoneError, InvalidError, UnavailableError, UnknownOutcomeError
 from snapknn.ids import Id, IdFormat
 from snapknn.labels import Filter, FilterRows, LabelRows, convert_filter
+from snapknn.readers import Reader
 from snapknn.results import Changes, NeighborBatch, Neighbors, SnapshotRecord, StoredItem
-from snapknn.routing import expand_endpoint, split_endpoint
-from snapknn.threads import STATE_LOCK, map_concurrently
+from snapknn.routing import parse_endpoints
+from snapknn.threads import map_concurrently
 from snapknn.writes import Section, SectionFactory, Source
 
 _MAX_HISTORY_COUNT = 100
@@ -67,6 +68,10 @@ class Client:
         min_snapshot: The oldest snapshot that lookups may return, such as another client's `min_snapshot`.
         cluster_id: The only cluster that the client may use. By default, that of the first node that answers.
         signed_ids: Takes and returns IDs as int64, each of which stands for the uint64 with the same bits.
+        model: The `--model` of the cluster, which writes and searches by vector then name.
+        standby_endpoints: Like `endpoints`, for the cluster to which `snapknn switch` may move the readers.
+            Lookups, searches and the change feed then follow, and all other calls stay with `endpoints`.
+        standby_password: The standby's password, if it differs.
 
     Raises:
         UnavailableError: None of `endpoints` answers.
@@ -87,16 +92,12 @@ class Client:
         min_snapshot: int | None = None,
         cluster_id: str | None = None,
         signed_ids: bool = False,
+        model: str | None = None,
+        standby_endpoints: str | os.PathLike[str] | Sequence[str] | None = None,
+        standby_password: str | None = None,
     ) -> None:
-        if isinstance(endpoints, os.PathLike):
-            endpoints = [os.fspath(endpoints)]
-        elif isinstance(endpoints, str):
-            endpoints = endpoints.split(",")
-        self.endpoints = tuple(
-            endpoint for value in endpoints for endpoint in expand_endpoint(str(value).strip())
-        )
-        for endpoint in self.endpoints or [""]:
-            split_endpoint(endpoint)
+        self.endpoints = parse_endpoints(endpoints)
+        standby_seeds = parse_endpoints(standby_endpoints) if standby_endpoints else ()
         self._pickled_options = {
             "password": password,
             "use_tls": use_tls,
@@ -106,13 +107,14 @@ class Client:
             "request_timeout": request_timeout,
             "retry_timeout": retry_timeout,
             "signed_ids": signed_ids,
+            "model": model,
+            "standby_endpoints": standby_seeds,
+            "standby_password": standby_password,
         }
         self._lookup_timeout = lookup_timeout
         self._request_timeout = request_timeout
         self._retry_timeout = retry_timeout
-        self._min_snapshot = min_snapshot
-        # Old records also set _min_snapshot, so it does not tell whether a lookup has read the newest one.
-        self._requires_newest = min_snapshot is None
+        self._model_clause: list[Argument] = [] if model is None else ["MODEL", model]
         self._section_factory: SectionFactory | None = None
         self._id_format = IdFormat(signed_ids)
         self._recent_status: dict[str, Any] = {}
@@ -123,13 +125,24 @@ class Client:
             tls_ca_file = self._variable_ca_file = os.environ.get("SNAPKNN_TLS_CA_FILE") or None
         if tls_ca_file is not None:
             check_ca_file(os.fspath(tls_ca_file))
-        self._pool = ConnectionPool(
-            os.fsdecode(password or "").removeprefix("\ufeff").strip(" \t\r\n") or None,
-            use_tls or tls_ca_file is not None,
-            None if tls_ca_file is None else os.fspath(tls_ca_file),
-            cluster_id,
-        )
+
+        def create_pool(password: str | None, cluster_id: str | None) -> ConnectionPool:
+            return ConnectionPool(
+                os.fsdecode(password or "").removeprefix("\ufeff").strip(" \t\r\n") or None,
+                use_tls or tls_ca_file is not None,
+                None if tls_ca_file is None else os.fspath(tls_ca_file),
+                cluster_id,
+            )
+
+        self._pool = create_pool(password, cluster_id)
+        self._standby_pool = create_pool(standby_password or password, None)
         self._dispatcher = Dispatcher(self._pool, self.endpoints, use_routing, lookup_timeout)
+        connect_standby = functools.partial(
+            Dispatcher, self._standby_pool, standby_seeds, use_routing, lookup_timeout
+        )
+        self._reader = Reader(
+            self._dispatcher, connect_standby if standby_seeds else None, min_snapshot, retry_timeout
+        )
 
     def __reduce__(self) -> tuple[Any, ...]:
         state = {"min_snapshot": self.min_snapshot, "cluster_id": self.cluster_id}
@@ -137,8 +150,11 @@ class Client:
         return (
             _load_client,
             (create_client, self._variable_ca_file),
-            {"_requires_newest": self._requires_newest},
+            {"_requires_newest": self._reader.requires_newest},
         )
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self._reader.requires_newest = state["_requires_newest"]
 
     def __enter__(self) -> Self:
         return self
@@ -148,11 +164,12 @@ class Client:
 
     def close(self) -> None:
         self._pool.close_connections()
+        self._standby_pool.close_connections()
 
     @property
     def min_snapshot(self) -> int | None:
         """The newest snapshot that this client has seen. Its lookups never return an older one."""
-        return self._min_snapshot
+        return self._reader.min_snapshot
 
     @property
     def cluster_id(self) -> str | None:
@@ -329,8 +346,7 @@ class Client:
 
     def get_snapshot_record(self, snapshot: int | None = None) -> SnapshotRecord:
         """Returns the record of `snapshot`, or by default of the newest one."""
-        selector: list[Argument] = [] if snapshot is None else ["SNAPSHOT", int(snapshot)]
-        return self._parse_record(self._run_command("KNN.INFO", *selector))
+        return self._get_record(self._dispatcher, snapshot)
 
     def set_snapshot_interval(self, interval_ms: int) -> None:
         """Changes the cluster's snapshot interval durably. 0: only on request. Needs the admin role."""
@@ -355,7 +371,7 @@ class Client:
         it at least as new as any that any client has seen. `snapshot` reads exactly that one.
         """
         user_ids = [self._id_format.convert_to_unsigned(user_id, "user_id")]
-        reply = self._send_lookup(user_ids, count, with_scores, snapshot, require_newest)
+        reply, _ = self._send_lookup(user_ids, count, with_scores, snapshot, require_newest)
         return results.parse_neighbors(reply, self._id_format)
 
     def get_neighbor_batch(
@@ -373,15 +389,18 @@ class Client:
         """
         ids = self._id_format.convert_ids(user_ids, "user_ids")
         if len(ids) == 0:
-            record = self.get_snapshot_record(snapshot)
+            record = self._get_record(self._reader.dispatcher, snapshot)
             blobs = [b""] * (3 if with_scores else 2)
             return results.parse_neighbor_batch(
                 [[record.snapshot, blobs, record.cutoff_time_ms]], ids, with_scores
             )
-        replies = []
+        replies, dispatcher = [], None
         for start in range(0, len(ids), _LOOKUP_USER_COUNT):
             chunk = ids[start : start + _LOOKUP_USER_COUNT].view("<u8").tolist()
-            replies.append(self._send_lookup(chunk, count, with_scores, snapshot, require_newest))
+            reply, dispatcher = self._send_lookup(
+                chunk, count, with_scores, snapshot, require_newest, dispatcher
+            )
+            replies.append(reply)
             snapshot = replies[0][0]
         return results.parse_neighbor_batch(replies, ids, with_scores)
 
@@ -405,8 +424,6 @@ class Client:
         if sum(query is not None for query in (vector, user_id, item_id)) != 1:
             raise InvalidError("expected exactly one of vector, user_id and item_id")
         command: list[Argument] = ["KNN.SEARCH", "FORMAT", "BLOB", "WITHSCORES", "WITHCUTOFF"]
-        if self._min_snapshot is not None and not self._requires_newest:
-            command += ["MINSNAPSHOT", self._min_snapshot]
         if count is not None:
             command += ["COUNT", int(count)]
         if after is not None:
@@ -422,15 +439,13 @@ class Client:
             command += ["FILTER", memoryview(convert_filter(filter, "filter"))]
         if vector is not None:
             matrix = vectors.convert_matrix(vector, "vector", 1, self._sections.dimension)
-            command += ["VECTOR", arrays.view_bytes(vectors.round_vectors(matrix))]
+            command += [*self._model_clause, "VECTOR", arrays.view_bytes(vectors.round_vectors(matrix))]
         elif user_id is not None:
             command += ["USER", self._id_format.convert_to_unsigned(user_id, "user_id")]
         else:
             command += ["ITEM", self._id_format.convert_to_unsigned(item_id, "item_id")]
-        neighbors = results.parse_search_result(self._run_command(*command), self._id_format)
-        self._observe_snapshot(neighbors.snapshot)
-        self._requires_newest = False
-        return neighbors
+        reply, _ = self._reader.read_recent(command, self._request_timeout)
+        return results.parse_search_result(reply, self._id_format)
 
     # The change feed.
 
@@ -439,23 +454,21 @@ class Client:
 
         Raises GoneError if the changes of `snapshot` are no longer retained.
         """
-
-        def fetch_user_ids(shard: int) -> Any:
-            return self._run_command("KNN.CHANGES", "SNAPSHOT", int(snapshot), "SHARD", int(shard))[1]
-
-        if shards is None:
-            shards = range(self._get_recent_status()["shard_count"])
-        blob = b"".join(map_concurrently(fetch_user_ids, shards, _CONCURRENT_SHARD_COUNT))
-        self._observe_snapshot(int(snapshot))
-        return Changes(int(snapshot), self._id_format.parse_blob(blob))
+        return self._get_changes(self._reader.dispatcher, snapshot, shards)
 
     def follow_changes(self, after_snapshot: int, shards: Sequence[int] | None = None) -> Iterator[Changes]:
-        """Yields get_changes for each snapshot after `after_snapshot`, once it is published. Never ends."""
+        """Yields get_changes for each snapshot after `after_snapshot`, once it is published.
+
+        Never ends, but raises GoneError once the client's reads have moved to another cluster.
+        """
         shards = None if shards is None else tuple(shards)  # An iterator would last for only one snapshot.
+        dispatcher = self._reader.dispatcher
         for snapshot in itertools.count(after_snapshot + 1):
-            while self.get_snapshot_record().snapshot < snapshot:
+            while dispatcher is self._reader.dispatcher and self._get_record(dispatcher).snapshot < snapshot:
                 time.sleep(_SNAPSHOT_POLL_INTERVAL)
-            yield self.get_changes(snapshot, shards)
+            if dispatcher is not self._reader.dispatcher:
+                raise GoneError(f"the reads have moved to another cluster after snapshot {snapshot - 1}")
+            yield self._get_changes(dispatcher, snapshot, shards)
 
     # Inspection. It may be ahead of the newest snapshot, and behind the newest write.
 
@@ -522,13 +535,39 @@ class Client:
             self._status_expire_time = time.monotonic() + _STATUS_LIFETIME
         return self._recent_status
 
-    def _run_command(self, *command: Argument) -> Any:
-        return self._dispatcher.run_command(command, self._request_timeout, self._retry_timeout)
+    def _run_command(self, *command: Argument, dispatcher: Dispatcher | None = None) -> Any:
+        return (dispatcher or self._dispatcher).run_command(
+            command, self._request_timeout, self._retry_timeout
+        )
+
+    def _get_record(self, dispatcher: Dispatcher, snapshot: int | None = None) -> SnapshotRecord:
+        selector: list[Argument] = [] if snapshot is None else ["SNAPSHOT", int(snapshot)]
+        record = results.parse_snapshot_record(
+            self._run_command("KNN.INFO", *selector, dispatcher=dispatcher)
+        )
+        self._reader.observe_snapshot(record.snapshot, dispatcher)
+        return record
+
+    def _get_changes(self, dispatcher: Dispatcher, snapshot: int, shards: Sequence[int] | None) -> Changes:
+        run_command = functools.partial(self._run_command, dispatcher=dispatcher)
+
+        def fetch_user_ids(shard: int) -> Any:
+            return run_command("KNN.CHANGES", "SNAPSHOT", int(snapshot), "SHARD", int(shard))[1]
+
+        if shards is None:
+            shards = range(json.loads(run_command("KNN.STATUS", "NOPROBE"))["shard_count"])
+        blob = b"".join(map_concurrently(fetch_user_ids, shards, _CONCURRENT_SHARD_COUNT))
+        self._reader.observe_snapshot(int(snapshot), dispatcher)
+        return Changes(int(snapshot), self._id_format.parse_blob(blob))
 
     def _send_write(self, arguments: list[Argument], token: str | None = None) -> int:
         token = secrets.token_hex(16) if token is None else token
         arrays.check_scalar_present(token, "token")  # Every NaN would be the same token.
-        return int(self._run_command("KNN.WRITE", "REQUEST", token, "FORMAT", "BLOB", *arguments))
+        return int(
+            self._run_command(
+                "KNN.WRITE", "REQUEST", token, "FORMAT", "BLOB", *self._model_clause, *arguments
+            )
+        )
 
     def _send_batches(self, section: Section, on_progress: ProgressCallback | None = None) -> int:
         def get_paced_row_count() -> int:
@@ -578,24 +617,28 @@ class Client:
         with_scores: bool,
         snapshot: int | None,
         require_newest: bool,
-    ) -> list[Any]:
-        command: list[Argument] = ["KNN.GET"]
-        if snapshot is not None:
-            command += ["SNAPSHOT", int(snapshot)]
-        elif self._min_snapshot is not None and not (require_newest or self._requires_newest):
-            command += ["MINSNAPSHOT", self._min_snapshot]
+        dispatcher: Dispatcher | None = None,
+    ) -> tuple[list[Any], Dispatcher]:
+        """Also returns the cluster that has answered. `dispatcher` selects that of `snapshot`."""
+        options: list[Argument] = []
         if count is not None:
-            command += ["COUNT", int(count)]
+            options += ["COUNT", int(count)]
         if with_scores:
-            command.append("WITHSCORES")
-        command += ["FORMAT", "PACKED", "WITHCUTOFF", "USERS", user_ids]
-        reply: list[Any] = self._dispatcher.run_command(
-            command, self._lookup_timeout, self._retry_timeout, user_ids[0]
-        )
-        self._observe_snapshot(reply[0])
+            options.append("WITHSCORES")
+        options += ["FORMAT", "PACKED", "WITHCUTOFF", "USERS", user_ids]
         if snapshot is None:
-            self._requires_newest = False
-        return reply
+            return self._reader.read_recent(
+                ["KNN.GET", *options], self._lookup_timeout, user_ids[0], requires_newest=require_newest
+            )
+        dispatcher = dispatcher or self._reader.dispatcher
+        reply = dispatcher.run_command(
+            ["KNN.GET", "SNAPSHOT", int(snapshot), *options],
+            self._lookup_timeout,
+            self._retry_timeout,
+            user_ids[0],
+        )
+        self._reader.observe_snapshot(reply[0], dispatcher)
+        return reply, dispatcher
 
     def _inspect_row(self, command_name: str, row_id: int) -> dict[str, Any] | None:
         if (reply := self._run_command(command_name, row_id)) is None:
@@ -610,8 +653,7 @@ class Client:
         return record
 
     def _observe_snapshot(self, snapshot: int) -> None:
-        with STATE_LOCK:
-            self._min_snapshot = max(self._min_snapshot or 0, snapshot)
+        self._reader.observe_snapshot(snapshot, self._dispatcher)
 
 
 @contextlib.contextmanager

@@ -19,6 +19,7 @@ from snapknn.errors import (
     ConflictError,
     GoneError,
     InvalidError,
+    MovedError,
     SnapknnError,
     WrongClusterError,
 )
@@ -287,6 +288,8 @@ def _translate_error_reply(error: Exception, endpoint: str) -> Exception:
     if code == "CONFLICT":
         stored_offset, _, message = text.partition(" ")
         return ConflictError(message, int(stored_offset))
+    if match := re.fullmatch(r"(?:MOVED )?\d+ (\S+:\d+)", str(error)):
+        return MovedError(match[1])
     if code == "GONE":
         return GoneError(text)
     return SnapknnError(f"{endpoint}: {error}")

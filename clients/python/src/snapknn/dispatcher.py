@@ -4,6 +4,7 @@ import collections
 import contextlib
 import functools
 import itertools
+import json
 import random
 import time
 from collections.abc import Collection, Sequence
@@ -18,7 +19,7 @@ from snapknn.errors import (
     UnknownOutcomeError,
     WrongClusterError,
 )
-from snapknn.routing import RoutingTable, parse_routing_table
+from snapknn.routing import RoutingTable, parse_routing_table, split_endpoint
 from snapknn.threads import map_concurrently
 
 _ROUTING_TABLE_LIFETIME = 10.0
@@ -37,6 +38,11 @@ def _check_token_age(start_time: float, unix_start_time: float) -> None:
     """The monotonic clock stops while the machine is suspended, and the wall clock may be set back."""
     if max(time.monotonic() - start_time, time.time() - unix_start_time) >= _MAX_WRITE_RETRY_TIME:
         raise UnknownOutcomeError("KNN.WRITE cannot be retried: the cluster may have forgotten its token")
+
+
+def wait_before_retry(attempt_index: int) -> None:
+    if attempt_index > 0:
+        time.sleep(min(_MAX_BACKOFF, 0.005 * 2 ** min(attempt_index, 10)) * random.uniform(0.5, 1))
 
 
 class Dispatcher:
@@ -119,15 +125,20 @@ class Dispatcher:
                     raise error_type(
                         f"{command[0]!s} failed {attempt_index + 1} times, last at {error}"
                     ) from None
-                if attempt_index > 0:
-                    time.sleep(
-                        min(_MAX_BACKOFF, 0.005 * 2 ** min(attempt_index, 10)) * random.uniform(0.5, 1)
-                    )
+                wait_before_retry(attempt_index)
             else:
                 down_node_count, self._down_node_count = self._down_node_count, 0
                 if start_time >= self._table_expire_time or down_node_count >= _MAX_DOWN_NODE_COUNT:
                     self._refresh_table(endpoint)
                 return reply
+
+    def has_endpoint(self, endpoint: str, retry_timeout: float) -> bool:
+        """Returns whether `endpoint` is a seed or a member of this cluster, without connecting to it."""
+        address = split_endpoint(endpoint)
+        if address in map(split_endpoint, [*self._seed_endpoints, *self._table.endpoints]):
+            return True
+        status = json.loads(self.run_command(["KNN.STATUS", "NOPROBE"], self._routing_timeout, retry_timeout))
+        return any(split_endpoint(node["endpoint"]) == address for node in status["nodes"])
 
     def _ping_node(self, endpoint: str) -> str:
         """Returns why the node does not answer, or an empty string if it does."""

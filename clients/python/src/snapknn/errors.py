@@ -32,6 +32,17 @@ class GoneError(SnapknnError):
     """The snapshot is no longer retained."""
 
 
+class MovedError(SnapknnError):
+    """The reads have moved to the cluster of `endpoint`, which is neither of the client's clusters."""
+
+    def __init__(self, endpoint: str) -> None:
+        super().__init__(endpoint)
+        self.endpoint = endpoint
+
+    def __str__(self) -> str:
+        return f"the reads have moved to {self.endpoint}, whose cluster is not that of standby_endpoints"
+
+
 class UnavailableError(SnapknnError):
     """No node completed the request before the timeout. A write request was not applied."""
 

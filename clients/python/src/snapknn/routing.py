@@ -36,6 +36,18 @@ def expand_endpoint(endpoint: str) -> list[str]:
         raise InvalidError(f"endpoint {endpoint!r} is a directory without a valid cluster.json") from error
 
 
+def parse_endpoints(endpoints: str | os.PathLike[str] | Sequence[str]) -> tuple[str, ...]:
+    """Converts the argument `endpoints` of Client to at least one HOST:PORT."""
+    if isinstance(endpoints, os.PathLike):
+        endpoints = [os.fspath(endpoints)]
+    elif isinstance(endpoints, str):
+        endpoints = endpoints.split(",")
+    result = tuple(endpoint for value in endpoints for endpoint in expand_endpoint(str(value).strip()))
+    for endpoint in result or [""]:
+        split_endpoint(endpoint)
+    return result
+
+
 def split_endpoint(endpoint: str) -> tuple[str, int]:
     host, _, port = endpoint.rpartition(":")
     if "/" in host or not (host and port.isdecimal() and 0 < int(port) < 2**16):

@@ -1,0 +1,310 @@
+"""`snapknn switch` under checked readers, with refusals, interruptions and failed coordinators."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import re
+import select
+import signal
+import socket
+import socketserver
+import subprocess
+import threading
+import time
+
+import pytest
+
+import snapknn
+from tests.support.client import wait_until
+from tests.support.cluster import BINARY, run_snapknn
+from tests.tools.switch_readers import ITEM_COUNT, USER_COUNT, K, embed_item, embed_user, run_readers
+
+
+class Side:
+    """A cluster, and the consumer of a log whose entry i takes down item i. An entry is added every 20 ms."""
+
+    def __init__(self, cluster, model, start_time):
+        self.cluster, self.model, self.start_time = cluster, model, start_time
+        self.client = snapknn.Client(cluster.endpoints, model=model)
+        self.consumer_lock = threading.Lock()
+        self.client.upsert_items(range(ITEM_COUNT), [embed_item(model, index) for index in range(ITEM_COUNT)])
+        self.client.upsert_users(range(USER_COUNT), [embed_user(model)] * USER_COUNT)
+        self.client.wait_until_visible(
+            self.client.write_atomically(expired_item_ids=[0], source=("log", 0, 1))
+        )
+
+    def consume_log(self, stop):
+        offset = 1
+        while not stop.wait(0.02):
+            with self.consumer_lock:
+                end = min(int((time.monotonic() - self.start_time) / 0.02), ITEM_COUNT - K)
+                if end > offset:
+                    self.client.write_atomically(
+                        expired_item_ids=range(offset, end), source=("log", offset, end)
+                    )
+                    offset = end
+
+    def get_reads(self):
+        return self.client.get_status()["reads"]
+
+    def kill_coordinator(self):
+        name = self.client.get_status()["coordinator"]
+        self.cluster.kill(process for process in self.cluster.list_processes() if process.name == name)
+
+
+@contextlib.contextmanager
+def run_sides(start_cluster, directory, node_count):
+    """Yields the serving side, the fenced one and their readers."""
+    start_time, stop = time.monotonic(), threading.Event()
+
+    def start_side(model):
+        options = {
+            "dimension": len(embed_user(model)),
+            "k": K,
+            "thread_count": 1,
+            "flags": ["--model", model],
+        }
+        return Side(
+            start_cluster(node_count=node_count, snapshot_interval_ms=200, **options), model, start_time
+        )
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        old, new = start_side("v1"), start_side("v2")
+        run_snapknn("set", "--endpoint", new.cluster.directory, "--reads", "off")
+        consumers = [executor.submit(side.consume_log, stop) for side in (old, new)]
+        try:
+            with run_readers(old.cluster, new.cluster, directory) as readers:
+                readers.wait_for_model("v1")
+                yield old, new, readers
+        finally:
+            stop.set()
+        for consumer in consumers:
+            consumer.result()
+
+
+@pytest.fixture(scope="module")
+def sides(start_module_cluster, tmp_path_factory):
+    """Each test leaves the readers on the first side."""
+    with run_sides(start_module_cluster, tmp_path_factory.mktemp("haproxy"), node_count=1) as result:
+        yield result
+
+
+def run_switch(source, target, *flags, check=True):
+    return run_snapknn(
+        "switch", "--from", source.cluster.directory, "--to", target.cluster.directory, *flags, check=check
+    )
+
+
+def complete_switch(source, target, readers):
+    output = run_switch(source, target).stdout
+    assert (source.get_reads(), target.get_reads()) == ("MOVED", "ON")
+    readers.wait_for_model(target.model)
+    return output
+
+
+@contextlib.contextmanager
+def intercept_switch(source, target, handle_command, *flags):
+    """Yields the tool's process. Proxies call `handle_command` with each command before they forward it."""
+    with contextlib.ExitStack() as stack:
+
+        def start_proxy(endpoint):
+            class Handler(socketserver.BaseRequestHandler):
+                def handle(self):
+                    with contextlib.suppress(OSError), socket.create_connection(endpoint.split(":")) as node:
+                        peers = {self.request: node, node: self.request}
+                        while data := (sender := select.select(peers, [], [])[0][0]).recv(1 << 16):
+                            if sender is self.request:
+                                handle_command(b" ".join(data.split(b"\r\n")[2::2]).decode())
+                            peers[sender].sendall(data)
+
+            proxy = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler))
+            threading.Thread(target=proxy.serve_forever, args=(0.01,)).start()
+            stack.callback(proxy.shutdown)
+            return f"127.0.0.1:{proxy.server_address[1]}"
+
+        source_proxies, target_proxies = (
+            ",".join(map(start_proxy, side.cluster.endpoints)) for side in (source, target)
+        )
+        command = [BINARY, "switch", "--from", source_proxies, "--to", target_proxies, *flags]
+        process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        stack.callback(process.kill)
+        yield process
+
+
+def run_switch_with_fault(source, target, pattern, step_index, inject_fault, *flags):
+    """Calls `inject_fault` with the process before a command. Returns whether there was such a command."""
+    step_indexes, is_injected = itertools.count(), threading.Event()
+
+    def handle_command(command):
+        if re.match(pattern, command) and next(step_indexes) == step_index:
+            is_injected.set()
+            inject_fault(process)
+
+    with intercept_switch(source, target, handle_command, *flags) as process:
+        errors = process.communicate()[1]
+    return is_injected.is_set(), process.returncode, errors
+
+
+def kill_tool(process):
+    """The command that the proxy holds is still delivered."""
+    process.kill()
+
+
+# Every command of a switch that changes a cluster, apart from the renewals and releases of locks and pins.
+EVERY_STEP = r"KNN\.(ADMIN (SET|ADVANCE|LOCK-SWITCH  \w)|SNAPSHOT|EXPORT .* OFFSETS)"
+
+
+def test_a_repeated_switch_changes_nothing_and_the_swapped_one_rolls_back(sides):
+    old, new, readers = sides
+    complete_switch(old, new, readers)
+    lock = old.client.get_status()["switch_lock"]
+    assert "already MOVED" in run_switch(old, new).stdout
+    assert old.client.get_status()["switch_lock"] == lock
+    assert old.client.get_status()["read_destinations"] == new.cluster.endpoints
+    complete_switch(new, old, readers)
+    assert "both cluster" in run_switch(old, old, check=False).stderr
+
+
+def test_a_lagging_target_restores_both_settings(start_cluster):
+    source, target = (start_cluster(node_count=1, dimension=1) for _ in range(2))
+    command = ["switch", "--from", source.directory, "--to", target.directory, "--timeout", "300ms"]
+
+    def assert_refusal(text, target_reads="ON"):
+        result = run_snapknn(*command, check=False)
+        assert result.returncode == 1
+        assert text in result.stderr
+        statuses = [cluster.connect().get_status() for cluster in (source, target)]
+        assert [status["reads"] for status in statuses] == ["ON", target_reads]
+        assert [status["switch_lock"]["owner"] for status in statuses] == ["", ""]
+
+    rows = {"item_ids": [1], "item_vectors": [[1]], "user_ids": [1], "user_vectors": [[1]]}
+    with snapknn.Client(source.endpoints) as source_client, snapknn.Client(target.endpoints) as target_client:
+        source_client.write_atomically(**rows)
+        source_client.take_snapshot(5000)
+        assert_refusal("initial load is not published")
+        target_client.write_atomically(**rows)
+        assert_refusal("initial load is not published")
+        target_client.take_snapshot(1000)
+        assert_refusal("--ignore-offsets")
+        for index in range(40):
+            source_client.write_atomically(source=(f"log/{index}", 0, 5))
+            target_client.write_atomically(source=(f"log/{index}", 0, 4 if index == 9 else 5))
+        record = source_client.take_snapshot(6000)
+        assert_refusal('"log/9" has offset 4, expected at least 5')
+        run_snapknn("set", "--endpoint", target.directory, "--reads", "off")
+        assert_refusal("--timeout of 300 ms", target_reads="OFF")
+
+        target_client.expire_items([1])  # Both clusters get the writes without SOURCE.
+        run_snapknn(*command[:-2], "--ignore-offsets")
+        neighbors = target_client.get_neighbors(1)
+    assert neighbors.snapshot > record.snapshot
+    assert (neighbors.cutoff_time_ms, len(neighbors.item_ids)) == (6000, 0)
+
+
+def test_the_source_serves_again_if_the_target_stalls_behind_the_fence(sides):
+    old, new, readers = sides
+
+    def stall_target(_):
+        new.consumer_lock.acquire()
+        readers.wait_for_model("v1")
+        old.client.wait_until_visible(old.client.write_atomically(source=("stall", 0, 1)))
+
+    try:
+        result = run_switch_with_fault(old, new, "KNN.ADMIN SET READS", 1, stall_target, "--timeout", "3s")
+    finally:
+        new.consumer_lock.release()
+    new.client.write_atomically(source=("stall", 0, 1))
+    assert result[:2] == (True, 1)
+    assert result[2].count("The source serves again") == 1
+    assert old.get_reads() == "ON" != new.get_reads()
+    readers.wait_for_model("v1")
+
+
+def test_a_concurrent_switch_is_refused_and_a_paused_one_loses_its_lock(sides):
+    old, new, readers = sides
+
+    def run_other_switches(process):
+        for source, target in ((old, new), (new, old)):
+            errors.append(run_switch(source, target, check=False).stderr)
+        process.send_signal(signal.SIGSTOP)
+        try:
+            complete_switch(new, old, readers)
+        finally:
+            process.send_signal(signal.SIGCONT)
+
+    # The held command would set the target ON.
+    errors = []
+    result = run_switch_with_fault(
+        old, new, "KNN.ADMIN SET READS ON", 0, run_other_switches, "--request-timeout", "60s"
+    )
+    assert ["another switch is running" in error for error in errors] == [True, True]
+    assert result[:2] == (True, 1)
+    assert "another switch, or SET READS, has intervened" in result[2]
+    assert (old.get_reads(), new.get_reads()) == ("ON", "MOVED")
+
+
+def interrupt_every_step(sides, pattern):
+    """Each interruption is followed by a repetition or, in turn, by a switch in the other direction."""
+    source, target, readers = sides
+    for step_index in itertools.count():
+        is_injected, *_ = run_switch_with_fault(source, target, pattern, step_index // 2, kill_tool)
+        if step_index % 2 == 0 or not is_injected:
+            source, target = target, source
+        complete_switch(target, source, readers)
+        if not is_injected:
+            break
+    complete_switch(sides[1], sides[0], readers)
+    return step_index // 2
+
+
+@pytest.mark.parametrize("setting", ["OFF", "ON"])
+def test_a_killed_switch_can_be_repeated_or_reversed(sides, setting):
+    old, new, readers = sides
+    complete_switch(old, new, readers)
+    assert run_switch_with_fault(new, old, f"KNN.ADMIN SET READS {setting}", 0, kill_tool)[0]
+    wait_until(
+        lambda: (new.get_reads(), old.get_reads()) == ("OFF", "MOVED" if setting == "OFF" else "ON"),
+        "it is applied",
+    )
+    complete_switch(new, old, readers)
+
+
+@pytest.mark.slow
+def test_the_tool_is_killed_at_every_step(sides):
+    assert interrupt_every_step(sides, EVERY_STEP) >= 10
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize("failing_side", ["source", "target"])
+def test_a_coordinator_is_killed_at_every_step(start_cluster, tmp_path, failing_side):
+    with run_sides(start_cluster, tmp_path, node_count=4) as (source, target, readers):
+        for step_index in itertools.count():
+            side = source if failing_side == "source" else target
+            is_injected, exit_code, errors = run_switch_with_fault(
+                source, target, EVERY_STEP, step_index, lambda _, side=side: side.kill_coordinator()
+            )
+            assert exit_code == 0, errors
+            assert (source.get_reads(), target.get_reads()) == ("MOVED", "ON")
+            readers.wait_for_model(target.model)
+            side.cluster.start()
+            side.cluster.wait_until_healthy()
+            source, target = target, source
+            if not is_injected:
+                break
+    assert step_index >= 10
+
+
+@pytest.mark.slow
+def test_many_switches_and_report_the_pauses(start_cluster, tmp_path):
+    with run_sides(start_cluster, tmp_path, node_count=3) as (source, target, readers):
+        pauses_ms = {"tool": [], **{name: [] for name in readers.longest_pauses}}
+        for _ in range(40):
+            readers.longest_pauses = dict.fromkeys(readers.longest_pauses, 0.0)
+            output = complete_switch(source, target, readers)
+            pauses_ms["tool"].append(int(re.search(r"paused for (\d+) ms", output)[1]))
+            for name, pause in readers.longest_pauses.items():
+                pauses_ms[name].append(round(1000 * pause))
+            source, target = target, source
+    for name, values in pauses_ms.items():
+        print(f"{name}: median {sorted(values)[len(values) // 2]} ms, maximum {max(values)} ms")
