@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <span>
 #include <string_view>
 
 namespace snapknn {
@@ -21,6 +22,14 @@ struct Space {
 
 // Returns the canonical score, negated for kInnerProduct and kCosine, so that smaller is always better.
 double ComputeDistance(Space space, const float* user, const float* item);
+
+struct VectorPair {
+  const float* user;
+  const float* item;
+};
+
+// Writes the ComputeDistance of each pair, in less time per pair.
+void ComputeDistances(Space space, std::span<const VectorPair> pairs, double* distances);
 
 inline double ConvertDistanceToScore(Metric metric, double distance) {
   return metric == Metric::kL2 ? distance : -distance;

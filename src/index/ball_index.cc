@@ -68,7 +68,15 @@ std::vector<JoinResult> MatchGeneration(const RowTable& table, const CodeGenerat
     for (size_t index = 0; (index = next_task++) < plan.tasks.size() && !options.stop.stop_requested();) {
       const ScanTask& task = plan.tasks[index];
       const auto match_subtrees = [&](std::span<const Subtree> subtrees) {
-        scan->scanner.ScanSubtrees(cells[task.cell], selection.ListQueries(task.cell), subtrees);
+        // A few items of a loose burst already mark its fans, whose blocks the other items then skip.
+        constexpr size_t kMinBurstSize = 512;
+        const std::vector<uint32_t> listed_queries = selection.ListQueries(task.cell);
+        const std::span cell_queries(listed_queries);
+        const size_t first_count = options.marks_bursts && cell_queries.size() >= kMinBurstSize
+                                       ? std::min<size_t>(options.limit * 3 / 2, kMinBurstSize)
+                                       : 0;
+        scan->scanner.ScanSubtrees(cells[task.cell], cell_queries.first(first_count), subtrees);
+        scan->scanner.ScanSubtrees(cells[task.cell], cell_queries.subspan(first_count), subtrees);
         results[index].scanned_pair_count += scan->scanner.TakeScannedPairCount();
         if (scan->matcher.GetOverflowSource().stop_requested()) return false;
         JoinResult result = scan->matcher.TakeResult(thread_bytes / sizeof(Hit) / 2, handle_hits);

@@ -10,9 +10,9 @@ BurstIndex::BurstIndex(Space space, ItemSpan items, const kernel::FilterKernel& 
       kernel_(kernel),
       items_(items),
       clustered_items_(space, row_store::GetUnlimitedRowCache(), kernel) {
-  BurstDivision division = DivideBurst(space, items_.GetVectors());
-  for (std::vector<uint32_t>& indices : division.topics)
-    topics_.emplace_back(space, kernel.row_limits, items_.GetVectors(), std::move(indices));
+  const BurstDivision division = DivideBurst(space, items_.GetVectors());
+  for (const std::vector<uint32_t>& indices : division.topics)
+    topics_.emplace_back(space, kernel.row_limits, items_, indices);
   if (!division.clustered_indices.empty()) IndexClusteredItems(division.clustered_indices);
   if (space.metric != Metric::kInnerProduct) return;
   for (size_t row = 0; row < items.ids.size(); ++row)
@@ -36,18 +36,14 @@ void BurstIndex::SearchClusteredItems(std::span<const uint32_t> query_indices, B
   std::vector<ItemQuery> queries;
   for (const uint32_t index : query_indices) {
     ItemQuery& query = queries.emplace_back(search.queries[index]);
-    query.bound = GetHitBound(query, search.result.hits[index]);
+    query.bound = search.GetHitBound(index);
   }
   ParallelRunner serial_runner;
   const SearchResult result = clustered_items_.SearchCurrent(queries, serial_runner, search.stop);
   search.result.scanned_pair_count += result.scanned_pair_count;
   search.result.read_vector_count += result.read_vector_count;
-  for (size_t query = 0; query < queries.size(); ++query) {
-    std::vector<Neighbor>& hits = search.result.hits[query_indices[query]];
-    const auto first_new = hits.insert(hits.end(), result.hits[query].begin(), result.hits[query].end());
-    std::inplace_merge(hits.begin(), first_new, hits.end());
-    hits.resize(std::min<size_t>(hits.size(), queries[query].limit));
-  }
+  for (size_t query = 0; query < queries.size(); ++query)
+    search.AddHits(query_indices[query], result.hits[query]);
 }
 
 size_t BurstIndex::FindNearestTopic(const float* user) const {
@@ -72,8 +68,7 @@ std::vector<Neighbor> BurstIndex::ListLowestIds(const ItemQuery& query) const {
 }
 
 SearchResult BurstIndex::SearchItems(std::span<const ItemQuery> queries, const std::stop_token& stop) const {
-  BurstSearch search{
-      kernel_, queries, stop, {space_, items_}, {std::vector<std::vector<Neighbor>>(queries.size())}};
+  BurstSearch search{kernel_, items_, queries, stop, {std::vector<std::vector<Neighbor>>(queries.size())}};
   std::vector<std::vector<uint32_t>> queries_by_topic(std::max<size_t>(topics_.size(), 1));
   for (uint32_t index = 0; index < queries.size(); ++index) {
     CountIterationAndYield();

@@ -12,7 +12,7 @@ namespace snapknn::index {
 namespace {
 
 constexpr uint32_t kDimension = 64;
-constexpr size_t kFanCount = 800;
+constexpr size_t kFanCount = 3300;
 constexpr uint32_t kLimit = 58;  // A list with the default k holds this many hot entries.
 
 // Returns `count` vectors, each at about `distance` from one of the row-major `centers`.

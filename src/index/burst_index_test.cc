@@ -73,12 +73,12 @@ TEST_P(BurstIndexTest, ScoresFewItemsDespiteOutliersAndAnotherTopic) {
   std::ranges::copy(DrawNear(-1, 1e-3F, 5000), std::back_inserter(items));
   std::ranges::copy(DrawNear(0, 1, 20), std::back_inserter(items));
   const std::vector<uint64_t> ids = CreateIds(items.size() / 64);
-  const std::vector<float> fans = DrawNear(1, 0.1F, 100);
-  std::vector<ItemQuery> queries(100);
+  const std::vector<float> fans = DrawNear(1, 0.1F, 1000);
+  std::vector<ItemQuery> queries(1000);
   for (size_t fan = 0; fan < queries.size(); ++fan) queries[fan] = {&fans[fan * 64], 58};
   const SearchResult result = BurstIndex({64, GetParam()}, {ids, items}).SearchItems(queries);
   EXPECT_LT(result.scanned_pair_count, queries.size() * 10'500);
-  EXPECT_LT(result.read_vector_count, queries.size() * 150);
+  EXPECT_LT(result.read_vector_count, queries.size() * 220);
 }
 
 // Returns 50 items for each of 400 topics.

@@ -2,15 +2,19 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <bitset>
 #include <cmath>
 #include <numeric>
 
 #include "base/probe.h"
 #include "base/scheduling.h"
+#include "index/burst_sort.h"
 #include "index/selection.h"
 
 namespace snapknn::index {
 namespace {
+
+constexpr double kNoGuess = std::numeric_limits<double>::infinity();
 
 // A query, and the smallest scale of its codes.
 struct ScaledQuery {
@@ -20,184 +24,201 @@ struct ScaledQuery {
   friend auto operator<=>(const ScaledQuery&, const ScaledQuery&) = default;
 };
 
-// One pass over a topic for a batch of queries that share a scale. A value is a key in units of twice the
-// product of both scales, which is the unit of the kernel's sums.
+// One pass over a topic for a batch of queries that share a scale. The pairs that pass the kernel are scored
+// at once, so a large batch reads each item's vector only once.
 //
-// The rows are in random order, so the best values of a prefix predict the value of a query's last hit. A
-// speculative scan drops the rows beyond that guess, and the exact scores then show whether it was right.
+// A speculative scan drops the items beyond a guess of a query's last hit, and the number of hits then shows
+// whether it was right. The first guess is `max_standard_key` deviations from the query's mean key. The rows
+// are in random order, so the hits of a prefix give further guesses.
 class TopicScan {
  public:
-  TopicScan(const BurstTopic& topic, std::span<const ScaledQuery> batch, bool is_speculative,
-            BurstSearch& search)
+  TopicScan(const BurstTopic& topic, std::span<const ScaledQuery> batch,
+            std::optional<double> max_standard_key, BurstSearch& search)
       : topic_(topic),
         batch_(batch),
-        is_speculative_(is_speculative),
+        is_speculative_(max_standard_key.has_value()),
         search_(search),
         query_scale_(batch.back().min_scale),
         unit_(2 * query_scale_ * topic.row_scale),
-        fine_scale_(kernel::GetFineScale(topic.shape, search.kernel.query_limits)),
         word_count_(topic.shape.GetWordCount()),
-        list_capacity_(batch.size() + kernel::kListPadding),
-        codes_by_query_((batch.size() + kernel::kListPadding) * word_count_ + kernel::kTileWordCount, 0),
-        codes_by_word_(list_capacity_ * word_count_, 0),
-        fine_codes_(codes_by_query_.size(), 0),
-        offset_products_(2 * batch.size()),
-        thresholds_(list_capacity_),
-        states_(batch.size()),
-        candidate_counts_(batch.size()) {
+        codes_((batch.size() + kernel::kListPadding) * word_count_ + kernel::kTileWordCount, 0),
+        thresholds_(batch.size() + kernel::kListPadding),
+        encodings_(batch.size()),
+        states_(batch.size()) {
+    // This odd number keeps the queries' hits in different cache sets.
+    constexpr size_t kSpareHitCount = 21;
     for (size_t query = 0; query < batch.size(); ++query) {
+      CountIterationAndYield();
       EncodeQuery(query);
-      candidate_capacity_ = std::max<size_t>(
-          candidate_capacity_, 3 * std::min<size_t>(GetQuery(query).limit, topic.vector_indices.size()) +
-                                   2 * kernel::kBlockRowCount);
+      const ItemQuery& input = GetQuery(query);
+      states_[query] = {search.GetHitBound(batch[query].index), input.vector, 0, !input.excluded_ids.empty()};
+      const TopicQuery& mapping = encodings_[query].mapping;
+      const double max_key = topic.mean_bias + max_standard_key.value_or(kNoGuess) * mapping.key_deviation;
+      LowerBound(query, {(max_key - mapping.key_offset) / mapping.key_factor, kUnbounded.item_id});
+      has_filters_ |= !input.filter.IsEmpty();
+      hit_capacity_ =
+          std::max(hit_capacity_, 2 * std::min<size_t>(input.limit, topic.item_count) + kSpareHitCount);
     }
-    candidates_.resize(batch.size() * candidate_capacity_);
-    values_.resize(candidate_capacity_);
-    selected_indices_.resize(candidate_capacity_);
+    hits_.resize(batch.size() * hit_capacity_);
   }
 
-  // Returns the queries whose guess was too low. Their hits are genuine, but some may be missing.
-  std::vector<ScaledQuery> ScanTopic() {
+  // Adds the hits to the search's result, except for the queries whose guess was too low. It appends those to
+  // `unproven_queries`, and returns a max_standard_key that about one in 200 similar queries exceeds.
+  double ScanTopic(std::vector<ScaledQuery>& unproven_queries) {
     const size_t block_count = topic_.GetBlockCount();
     for (size_t first = 0, end = 1; first < block_count;
          first = std::exchange(end, std::min(block_count, 3 * end))) {
-      for (size_t query = 0; query < batch_.size(); ++query) {
-        if (is_speculative_) {
-          LowerGuess(query, static_cast<double>(first) / block_count);
-        } else {
-          ScoreCandidates(query);
-        }
-        UpdateThreshold(query);
-      }
+      for (size_t query = 0; is_speculative_ && first > 0 && query < batch_.size(); ++query)
+        GuessFromPrefix(query, static_cast<double>(first) / block_count);
       ScanBlocks(first, end);
     }
-    search_.result.scanned_pair_count += batch_.size() * topic_.vector_indices.size();
-    std::vector<ScaledQuery> unproven_queries;
+    search_.result.scanned_pair_count += batch_.size() * topic_.rows.size();
+
+    std::vector<double> standard_keys(batch_.size(), kNoGuess);
     for (size_t query = 0; query < batch_.size(); ++query) {
-      YieldIfDue();
-      ScoreCandidates(query);
-      if (GetMaxHitValue(query) > states_[query].guess) unproven_queries.push_back(batch_[query]);
+      const std::span next_hits = GetHits(std::min(query + 1, batch_.size() - 1));
+      PrefetchFloats(next_hits.data(), next_hits.size_bytes() / sizeof(float));
+      if (!IsProven(query)) {
+        unproven_queries.push_back(batch_[query]);
+        continue;
+      }
+      search_.AddHits(batch_[query].index, SortHits(query));
+      const TopicQuery& mapping = encodings_[query].mapping;
+      standard_keys[query] =
+          (mapping.GetMaxKey(search_.GetHitBound(batch_[query].index).distance) - topic_.mean_bias) /
+          mapping.key_deviation;
     }
-    return unproven_queries;
+    constexpr size_t kMinSampleSize = 64;
+    const double high_key = FindQuantile(standard_keys, 0.9);
+    if (batch_.size() < kMinSampleSize || !std::isfinite(high_key)) return kNoGuess;
+    return 2 * high_key - FindQuantile(standard_keys, 0.5);
   }
 
  private:
-  struct QueryState {
+  // The kernel takes this many queries at a time.
+  static constexpr size_t kListSize = 192;
+
+  struct QueryEncoding {
     TopicQuery mapping;
-    // These bound the difference between a pair's value and the kernel's integer sum or its estimate.
-    double sum_error;
-    double estimate_error;
-    double guess = std::numeric_limits<double>::infinity();
+    // A pair's sum in the kernel exceeds this value, less the pair's key in units of unit_.
+    double min_sum;
   };
 
-  struct Candidate {
-    float estimate;
-    uint32_t vector_index;
+  // What each passing pair reads of its query.
+  struct QueryState {
+    Neighbor bound;  // The query's hits are all items of the scanned rows up to this key.
+    const float* vector;
+    uint32_t hit_count;
+    bool has_exclusions;
   };
 
   const ItemQuery& GetQuery(size_t query) const { return search_.queries[batch_[query].index]; }
-  std::vector<Neighbor>& GetHits(size_t query) const { return search_.result.hits[batch_[query].index]; }
-  std::span<Candidate> GetCandidates(size_t query) {
-    return {&candidates_[query * candidate_capacity_], candidate_counts_[query]};
+  std::span<Neighbor> GetHits(size_t query) {
+    return {&hits_[query * hit_capacity_], states_[query].hit_count};
   }
-
-  // No row with a larger value can enter the query's hits.
-  double GetMaxHitValue(size_t query) const {
-    return states_[query].mapping.GetMaxKey(GetHitBound(GetQuery(query), GetHits(query)).distance) / unit_;
+  std::span<const Neighbor> SortHits(size_t query) {
+    CountIterationAndYield();
+    SortBurstHits(GetHits(query));
+    return GetHits(query);
   }
 
   void EncodeQuery(size_t query) {
-    // This covers the truncation of a bias, and the float32 arithmetic on values below 2^25.
+    // This covers the truncation of a bias, and its float32 arithmetic.
     constexpr double kArithmeticError = 16;
     std::array<double, kernel::kMaxPointWidth> buffer;
     const std::span offset(buffer.data(), topic_.space.dimension);
-    QueryState& state = states_[query];
-    state.mapping = topic_.MapUser(GetQuery(query).vector, offset);
-    const bool has_unsigned_rows = search_.kernel.has_unsigned_rows;
-    uint32_t* codes = &codes_by_query_[query * word_count_];
-    kernel::CodeLengths lengths;
-    const int32_t fine_sum = kernel::QuantizeQuery(
-        ScaledOffset(topic_.shape, offset, query_scale_).GetResidual(), 1, fine_scale_,
-        has_unsigned_rows ? 0 : kernel::kCodeOffset, codes, &fine_codes_[query * word_count_], lengths);
-    for (size_t word = 0; word < word_count_; ++word)
-      codes_by_word_[word * list_capacity_ + query] = codes[word];
-    if (has_unsigned_rows) {
-      offset_products_[2 * query] = kernel::kCodeOffset * static_cast<int32_t>(lengths.code_sums.back());
-      offset_products_[2 * query + 1] = kernel::kCodeOffset * fine_sum;
+    auto& [mapping, min_sum] = encodings_[query];
+    mapping = topic_.MapUser(GetQuery(query).vector, offset);
+    const std::span codes(&codes_[query * word_count_], word_count_);
+    const kernel::CodeLengths lengths =
+        kernel::QuantizeRow(ScaledOffset(topic_.shape, offset, query_scale_).GetResidual(), 1, codes.data());
+    min_sum = -(mapping.offset_length / query_scale_ * topic_.max_code_error +
+                lengths.errors.back() * topic_.max_code_length + kArithmeticError);
+    if (search_.kernel.has_unsigned_rows) {
+      min_sum += double{kernel::kCodeOffset} * lengths.code_sums.back();
+    } else {
+      for (uint32_t& word : codes) word ^= kernel::kWordOffset;
     }
-    const double row_error =
-        state.mapping.offset_length / query_scale_ * topic_.max_code_error + kArithmeticError;
-    const double fine_error = fine_scale_ * std::sqrt(topic_.shape.GetWidth()) / 2 + 0.01;
-    state.sum_error = row_error + lengths.errors.back() * topic_.max_code_length;
-    state.estimate_error = row_error + fine_error * topic_.max_code_length;
   }
 
   // Every row passes the lowest threshold, except for the padding.
-  void UpdateThreshold(size_t query) {
+  void LowerBound(size_t query, Neighbor bound) {
     constexpr double kLimit = kernel::kMaxThreshold / 2.0;
-    const double max_value = std::min(states_[query].guess, GetMaxHitValue(query));
-    thresholds_[query] = static_cast<int32_t>(std::clamp(
-        std::floor(offset_products_[2 * query] - max_value - states_[query].sum_error), -kLimit, kLimit));
+    bound = states_[query].bound = std::min(states_[query].bound, bound);
+    const auto& [mapping, min_sum] = encodings_[query];
+    thresholds_[query] = static_cast<int32_t>(
+        std::clamp(std::floor(min_sum - mapping.GetMaxKey(bound.distance) / unit_), -kLimit, kLimit));
   }
 
-  // Returns an estimate that `rank` candidates do not exceed, or infinity if there are fewer.
-  float FindEstimate(size_t query, size_t rank) {
-    const std::span candidates = GetCandidates(query);
-    if (candidates.size() < rank) return std::numeric_limits<float>::infinity();
-    std::ranges::transform(candidates, values_.begin(), &Candidate::estimate);
-    return FindCoveringValue(std::span(values_).first(candidates.size()), rank);
+  // Keeps the first `count` hits, which must be sorted.
+  void TruncateHits(size_t query, size_t count) {
+    states_[query].hit_count = count;
+    LowerBound(query, GetHits(query).back());
   }
 
-  // The number of hits in the scanned rows is binomial. It reaches `rank` for about one query in 10,000.
-  void LowerGuess(size_t query, double scanned_fraction) {
-    QueryState& state = states_[query];
+  // The number of final hits in the scanned rows is binomial. It reaches `rank` for about one query in
+  // 10,000.
+  void GuessFromPrefix(size_t query, double scanned_fraction) {
     const double mean = scanned_fraction * GetQuery(query).limit;
-    const auto rank = static_cast<size_t>(mean + 3.5 * std::sqrt(mean * (1 - scanned_fraction)) + 3.5);
-    state.guess = std::min(state.guess, FindEstimate(query, rank) + state.estimate_error / 4);
-    const double max_estimate = state.guess + state.estimate_error;
-    const std::span candidates = GetCandidates(query);
-    uint32_t kept_count = 0;
-    for (const Candidate candidate : candidates) {
-      candidates[kept_count] = candidate;
-      kept_count += candidate.estimate <= max_estimate ? 1 : 0;
+    auto rank = static_cast<size_t>(mean + 3.5 * std::sqrt(mean * (1 - scanned_fraction)) + 3.5);
+    // With fewer hits, the guess would not pay for the sort.
+    if (2 * size_t{states_[query].hit_count} < 3 * rank) return;
+    const std::span hits = SortHits(query);
+    // The copies of a vector count once.
+    for (size_t count = 1; count < hits.size(); ++count) {
+      if (hits[count].distance != hits[count - 1].distance && --rank == 0) return TruncateHits(query, count);
     }
-    candidate_counts_[query] = kept_count;
   }
 
-  // Empties the query's candidates. The scores of the likely hits give a bound that excludes most others.
-  void ScoreCandidates(size_t query) {
-    const double error = states_[query].estimate_error;
-    const auto score_range = [&](double above, double up_to) {
-      size_t count = 0;
-      for (const Candidate candidate : GetCandidates(query)) {
-        selected_indices_[count] = candidate.vector_index;
-        count += static_cast<size_t>(candidate.estimate > above) &
-                 static_cast<size_t>(candidate.estimate <= up_to);
+  // Returns whether the query needs no item beyond its bound.
+  bool IsProven(size_t query) const {
+    const QueryState& state = states_[query];
+    const std::vector<Neighbor>& old_hits = search_.result.hits[batch_[query].index];
+    const size_t old_count = std::ranges::upper_bound(old_hits, state.bound) - old_hits.begin();
+    return state.bound == GetQuery(query).bound || old_count + state.hit_count >= GetQuery(query).limit;
+  }
+
+  // Returns the queries that have a passing row. `buffers` has room for kStripCount + 1 lists.
+  kernel::QueryList FilterByTiles(const kernel::CodeTest& test, kernel::QueryList queries,
+                                  std::span<uint32_t> buffers) const {
+    const size_t capacity = buffers.size() / (kernel::kStripCount + 1);
+    std::array<kernel::QueryList, kernel::kStripCount> strip_lists;
+    for (size_t strip = 0; strip < strip_lists.size(); ++strip)
+      strip_lists[strip] = {&buffers[(1 + strip) * capacity], 0};
+    search_.kernel.filter_block_by_tiles(test, queries, strip_lists.data());
+    std::bitset<kListSize> is_listed;
+    size_t count = 0;
+    for (const kernel::QueryList& list : strip_lists) {
+      for (const uint32_t query : std::span(list.indices, list.size)) {
+        buffers[count] = query;
+        count += is_listed[query] ? 0 : 1;
+        is_listed[query] = true;
       }
-      search_.ranker.AddHits(GetQuery(query), std::span(selected_indices_).first(count), GetHits(query));
-      search_.result.read_vector_count += count;
-    };
-    const double likely_estimate =
-        std::min(FindEstimate(query, GetQuery(query).limit) + error / 16, GetMaxHitValue(query)) + error;
-    score_range(-std::numeric_limits<double>::infinity(), likely_estimate);
-    if (const double max_estimate = GetMaxHitValue(query) + error; max_estimate > likely_estimate)
-      score_range(likely_estimate, max_estimate);
-    candidate_counts_[query] = 0;
+    }
+    return {buffers.data(), count};
+  }
+
+  // Prefetches one of `part_count` parts of what the scan reads of `block`.
+  void PrefetchBlock(size_t block, size_t part, size_t part_count) const {
+    const size_t first_row = block * kernel::kBlockRowCount + part * kernel::kBlockRowCount / part_count;
+    const size_t end_row = std::min(topic_.rows.size(), block * kernel::kBlockRowCount +
+                                                            (part + 1) * kernel::kBlockRowCount / part_count);
+    if (first_row >= end_row) return;
+    PrefetchFloats(&topic_.codes[first_row * word_count_], (end_row - first_row) * word_count_);
+    __builtin_prefetch(&topic_.tolerances[first_row]);
+    // Fewer queries score only some of the rows.
+    for (size_t row = first_row; part_count > 1 && row < end_row; ++row) {
+      __builtin_prefetch(&topic_.rows[std::min(row + kernel::kBlockRowCount, topic_.rows.size() - 1)]);
+      PrefetchFloats(topic_.rows[row].vector, topic_.space.dimension);
+      __builtin_prefetch(topic_.rows[row].vector + topic_.space.dimension - 1);
+    }
   }
 
   void ScanBlocks(size_t first_block, size_t end_block) {
     const kernel::FilterKernel& kernel = search_.kernel;
-    AlignedVector<uint32_t> indices((1 + kernel::kStripCount) * list_capacity_);
-    std::iota(indices.begin(), indices.begin() + batch_.size(), 0);
-    std::array<kernel::QueryList, kernel::kStripCount> strip_lists;
-    for (size_t strip = 0; strip < strip_lists.size(); ++strip)
-      strip_lists[strip] = {&indices[(1 + strip) * list_capacity_], 0};
-    AlignedVector<uint32_t> pairs(kernel::kStripRowCount * list_capacity_);
-    AlignedVector<float> products(pairs.size());
-    const kernel::FineCodes fine_codes{fine_codes_.data(), fine_scale_, offset_products_.data()};
-    kernel::CodeTest test{.query_codes = codes_by_query_.data(),
-                          .query_stride = word_count_,
-                          .query_thresholds = thresholds_.data(),
+    std::array<uint32_t, kListSize + kernel::kListPadding> indices;
+    AlignedVector<uint32_t> pairs(kernel::kBlockRowCount * kListSize);
+    kernel::CodeTest test{.query_stride = word_count_,
                           .word_count = word_count_,
                           .tolerance_factor = std::max(static_cast<float>(topic_.max_bias_magnitude / unit_),
                                                        kernel::kMinScale),
@@ -206,46 +227,79 @@ class TopicScan {
     constexpr size_t kMinTileQueryCount = 32;
     const bool uses_tiles = kernel.filter_block_by_tiles != nullptr && batch_.size() >= kMinTileQueryCount &&
                             2 * word_count_ >= kernel::kTileWordCount;
+    AlignedVector<uint32_t> tile_lists(uses_tiles ? (kernel::kStripCount + 1) * indices.size() : 0);
     const absl::Cleanup release_tiles = [&] {
       if (uses_tiles) kernel.release_tiles();
     };
+    const size_t list_count = RoundUp(batch_.size(), kListSize) / kListSize;
     for (size_t block = first_block; block < end_block; ++block) {
-      if (block % 16 == 0) YieldIfDue();
+      if (block % 4 == 0) YieldIfDue();
       const size_t first_row = block * kernel::kBlockRowCount;
       test.row_codes = &topic_.codes[first_row * word_count_];
       test.row_tolerances = &topic_.tolerances[first_row];
-      if (block + 1 < end_block)
-        PrefetchFloats(test.row_codes + kernel::kBlockRowCount * word_count_,
-                       kernel::kBlockRowCount * word_count_);
-      if (uses_tiles) {
-        kernel.filter_block_by_tiles(test, {indices.data(), batch_.size()}, strip_lists.data());
-      } else {
-        kernel::CodeTest block_test = test;
-        block_test.query_codes = codes_by_word_.data();
-        block_test.query_stride = list_capacity_;
-        kernel.filter_block(block_test, {indices.data(), batch_.size()}, strip_lists.data());
-      }
-      for (size_t strip = 0; strip < strip_lists.size(); ++strip) {
-        if (strip_lists[strip].size == 0) continue;
-        const size_t pair_count = kernel.estimate_pairs(test, fine_codes, strip, strip_lists[strip],
-                                                        {pairs.data(), products.data()});
-        for (size_t index = 0; index < pair_count; ++index) {
-          const size_t row = first_row + pairs[index] % kernel::kBlockRowCount;
-          AddCandidate(
-              pairs[index] / kernel::kBlockRowCount,
-              {products[index] - test.tolerance_factor * topic_.tolerances[row], topic_.vector_indices[row]});
-        }
+      for (size_t list = 0; list < list_count; ++list) {
+        PrefetchBlock(block + 1, list, list_count);
+        const size_t first_query = list * kListSize;
+        test.query_codes = &codes_[first_query * word_count_];
+        test.query_thresholds = &thresholds_[first_query];
+        std::iota(indices.begin(), indices.end(), 0);
+        kernel::QueryList queries{indices.data(), std::min(kListSize, batch_.size() - first_query)};
+        if (uses_tiles) queries = FilterByTiles(test, queries, tile_lists);
+        if (queries.size == 0) continue;
+        ScorePairs(std::span(pairs).first(kernel.collect_pairs(test, queries, pairs.data())), first_query,
+                   &topic_.rows[first_row]);
       }
     }
   }
 
-  void AddCandidate(size_t query, Candidate candidate) {
-    if (!search_.ranker.PassesFilter(GetQuery(query), candidate.vector_index)) return;
-    candidates_[query * candidate_capacity_ + candidate_counts_[query]] = candidate;
-    if (++candidate_counts_[query] < candidate_capacity_) [[likely]]
+  // The pairs' queries start at `first_query`.
+  void ScorePairs(std::span<uint32_t> pairs, size_t first_query, const BurstRow* rows) {
+    const auto get_query = [&](uint32_t pair) { return first_query + pair / kernel::kBlockRowCount; };
+    const auto get_row = [&](uint32_t pair) -> const BurstRow& {
+      return rows[pair % kernel::kBlockRowCount];
+    };
+    if (has_filters_) {
+      const auto fails_filter = [&](uint32_t pair) {
+        return !GetQuery(get_query(pair)).filter.AcceptsLabels(search_.items.GetLabels(get_row(pair).index));
+      };
+      pairs = pairs.first(pairs.size() - std::ranges::remove_if(pairs, fails_filter).size());
+    }
+    search_.result.read_vector_count += pairs.size();
+    constexpr size_t kChunkSize = 256;
+    std::array<VectorPair, kChunkSize> vectors;
+    std::array<double, kChunkSize> distances;
+    for (size_t count = 0; !pairs.empty(); pairs = pairs.subspan(count)) {
+      count = std::min(kChunkSize, pairs.size());
+      for (size_t index = 0; index < count; ++index) {
+        const size_t query = get_query(pairs[index]);
+        vectors[index] = {states_[query].vector, get_row(pairs[index]).vector};
+        __builtin_prefetch(&hits_[query * hit_capacity_ + states_[query].hit_count]);
+      }
+      ComputeDistances(topic_.space, std::span(vectors).first(count), distances.data());
+      for (size_t index = 0; index < count; ++index)
+        AddRow(get_query(pairs[index]), get_row(pairs[index]), distances[index]);
+    }
+  }
+
+  void AddRow(size_t query, const BurstRow& row, double distance) {
+    if (!row.has_copies && !states_[query].has_exclusions) return AddHit(query, {distance, row.first_id});
+    for (const uint64_t id : search_.items.GetIds(row.index)) {
+      if (Neighbor{distance, id} > states_[query].bound) break;
+      if (!GetQuery(query).ExcludesItem(id)) AddHit(query, {distance, id});
+    }
+  }
+
+  // About half of the pairs are beyond the bound, so this has no branch on that.
+  void AddHit(size_t query, Neighbor hit) {
+    QueryState& state = states_[query];
+    hits_[query * hit_capacity_ + state.hit_count] = hit;
+    state.hit_count += hit.distance < state.bound.distance ? 1 : 0;
+    if (hit.distance == state.bound.distance && hit <= state.bound) [[unlikely]]
+      ++state.hit_count;
+    if (state.hit_count < hit_capacity_) [[likely]]
       return;
-    ScoreCandidates(query);
-    UpdateThreshold(query);
+    SortHits(query);
+    TruncateHits(query, GetQuery(query).limit);
   }
 
   const BurstTopic& topic_;
@@ -253,28 +307,33 @@ class TopicScan {
   const bool is_speculative_;
   BurstSearch& search_;
   const double query_scale_;
-  const double unit_;
-  const float fine_scale_;
+  const double unit_;  // This is the key that corresponds to a kernel's sum of -1.
   const size_t word_count_;
-  const size_t list_capacity_;
-  AlignedVector<uint32_t> codes_by_query_;
-  AlignedVector<uint32_t> codes_by_word_;
-  AlignedVector<uint32_t> fine_codes_;
-  std::vector<int32_t> offset_products_;
+  bool has_filters_ = false;
+  AlignedVector<uint32_t> codes_;  // The layout is [query][word].
   std::vector<int32_t> thresholds_;
-  std::vector<QueryState> states_;
-  std::vector<uint32_t> candidate_counts_;
-  size_t candidate_capacity_ = 0;  // Per query.
-  AlignedVector<Candidate> candidates_;
-  // These two buffers serve one query at a time.
-  AlignedVector<float> values_;
-  AlignedVector<uint32_t> selected_indices_;
+  std::vector<QueryEncoding> encodings_;
+  AlignedVector<QueryState> states_;
+  size_t hit_capacity_ = 0;  // Per query.
+  AlignedVector<Neighbor> hits_;
 };
 
 }  // namespace
 
+void BurstSearch::AddHits(size_t index, std::span<const Neighbor> new_hits) {
+  std::vector<Neighbor>& hits = result.hits[index];
+  const size_t limit = queries[index].limit;
+  new_hits = new_hits.first(std::min(limit, new_hits.size()));
+  const auto first_new = hits.insert(hits.end(), new_hits.begin(), new_hits.end());
+  std::inplace_merge(hits.begin(), first_new, hits.end());
+  hits.resize(std::min(limit, hits.size()));
+}
+
 void SearchBurstTopic(const BurstTopic& topic, std::span<const uint32_t> query_indices, BurstSearch& search) {
-  constexpr size_t kMaxBatchSize = 384;
+  // The first batch has no max_standard_key, and therefore scores twice as many pairs.
+  constexpr size_t kFirstBatchSize = 96;
+  // The vectors and the codes of this many queries stay in the L2 cache.
+  constexpr size_t kMaxBatchSize = 960;
   // A query's codes may be this many times coarser than it needs.
   constexpr double kMaxScaleRatio = 4;
   // A float32 holds a bias of this many units to within half a unit.
@@ -284,9 +343,8 @@ void SearchBurstTopic(const BurstTopic& topic, std::span<const uint32_t> query_i
   std::vector<double> offset(topic.space.dimension);
   for (const uint32_t index : query_indices) {
     CountIterationAndYield();
-    const ItemQuery& query = search.queries[index];
-    const TopicQuery mapping = topic.MapUser(query.vector, offset);
-    if (mapping.min_key > mapping.GetMaxKey(GetHitBound(query, search.result.hits[index]).distance)) continue;
+    const TopicQuery mapping = topic.MapUser(search.queries[index].vector, offset);
+    if (mapping.min_key > mapping.GetMaxKey(search.GetHitBound(index).distance)) continue;
     const double scale = FindMinScale(topic.shape, offset, mapping.offset_length, search.kernel.query_limits);
     queries.push_back({std::max(scale, min_scale), index});
   }
@@ -294,15 +352,19 @@ void SearchBurstTopic(const BurstTopic& topic, std::span<const uint32_t> query_i
   for (const bool is_speculative : {true, false}) {
     if (!is_speculative && !queries.empty()) CountProbe("burst_scan_repeated");
     std::vector<ScaledQuery> unproven_queries;
+    double max_standard_key = kNoGuess;
+    size_t max_count = is_speculative ? kFirstBatchSize : kMaxBatchSize;
     for (std::span remaining(queries); !remaining.empty() && !search.stop.stop_requested();) {
       const size_t similar_count =
           std::ranges::upper_bound(remaining, kMaxScaleRatio * remaining[0].min_scale, {},
                                    &ScaledQuery::min_scale) -
           remaining.begin();
-      const size_t count = similar_count / (RoundUp(similar_count, kMaxBatchSize) / kMaxBatchSize);
-      std::ranges::copy(TopicScan(topic, remaining.first(count), is_speculative, search).ScanTopic(),
-                        std::back_inserter(unproven_queries));
+      const size_t count = similar_count / (RoundUp(similar_count, max_count) / max_count);
+      max_standard_key = TopicScan(topic, remaining.first(count),
+                                   is_speculative ? std::optional(max_standard_key) : std::nullopt, search)
+                             .ScanTopic(unproven_queries);
       remaining = remaining.subspan(count);
+      max_count = kMaxBatchSize;
     }
     queries = std::move(unproven_queries);
   }

@@ -57,6 +57,31 @@ bool HasSmallClusters(Space space, std::span<const float* const> vectors, std::s
   return 2 * clustered_count > kPivotCount;
 }
 
+// Returns a pseudorandom permutation of the indices below `count`.
+std::vector<uint32_t> ShuffleIndices(size_t count) {
+  std::vector<uint32_t> indices(count);
+  for (uint32_t index = 0; index < count; ++index) {
+    indices[index] = index;
+    std::swap(indices[index], indices[MixBits(index) % (index + 1)]);
+  }
+  return indices;
+}
+
+// Orders each topic by shuffled runs of consecutive indices, whose vectors share a page of memory.
+void OrderTopicsByRuns(std::vector<std::vector<uint32_t>>& topics, size_t vector_count) {
+  constexpr uint32_t kRunLength = 8;
+  std::vector<std::vector<uint32_t>*> topics_by_index(RoundUp(vector_count, kRunLength));
+  for (std::vector<uint32_t>& topic : topics) {
+    for (const uint32_t index : topic) topics_by_index[index] = &topic;
+    topic.clear();
+  }
+  for (const uint32_t run : ShuffleIndices(topics_by_index.size() / kRunLength)) {
+    for (uint32_t index = run * kRunLength; index < (run + 1) * kRunLength; ++index) {
+      if (topics_by_index[index] != nullptr) topics_by_index[index]->push_back(index);
+    }
+  }
+}
+
 }  // namespace
 
 // One distant item would coarsen the codes of a whole topic, so the densest group is taken out first.
@@ -68,14 +93,14 @@ BurstDivision DivideBurst(Space space, std::span<const float* const> vectors) {
   // A topic extends to this multiple of the squared radius that holds `min_size` items.
   constexpr double kSquaredRadiusRatio = 16;
   const size_t min_size = std::max(kMinTopicSize, vectors.size() / kMaxTopicCount);
-  std::vector<uint32_t> remaining(vectors.size());
-  for (uint32_t index = 0; index < remaining.size(); ++index) {
-    remaining[index] = index;
-    std::swap(remaining[index], remaining[MixBits(index) % (index + 1)]);
-  }
+  std::vector<uint32_t> remaining = ShuffleIndices(vectors.size());
+  std::vector<uint32_t> clustered_indices;
   std::vector<std::vector<uint32_t>> topics;
   while (remaining.size() > min_size && topics.size() < kMaxTopicCount) {
-    if (HasSmallClusters(space, vectors, remaining)) return {std::move(topics), std::move(remaining)};
+    if (HasSmallClusters(space, vectors, remaining)) {
+      clustered_indices.swap(remaining);
+      break;
+    }
     std::vector<double> gaps(std::min(kProbeCount, remaining.size()));
     std::pair<double, uint32_t> densest(kUnbounded.distance, 0);
     for (const uint32_t pivot : std::span(remaining).last(kPivotCount)) {
@@ -93,7 +118,8 @@ BurstDivision DivideBurst(Space space, std::span<const float* const> vectors) {
     }
   }
   if (!remaining.empty()) topics.push_back(std::move(remaining));
-  return {std::move(topics)};
+  OrderTopicsByRuns(topics, vectors.size());
+  return {std::move(topics), std::move(clustered_indices)};
 }
 
 ScaledOffset::ScaledOffset(kernel::PointShape shape, std::span<const double> offset, double scale)
@@ -117,24 +143,28 @@ double FindMinScale(kernel::PointShape shape, std::span<const double> offset, do
          kernel::MeasureResidual(ScaledOffset(shape, offset, length).GetResidual(), limits).min_scale;
 }
 
-BurstTopic::BurstTopic(Space vector_space, kernel::CodeLimits limits, std::span<const float* const> vectors,
-                       std::vector<uint32_t> indices)
+BurstTopic::BurstTopic(Space vector_space, kernel::CodeLimits limits, const DistinctItems& items,
+                       std::span<const uint32_t> indices)
     : space(vector_space),
       shape(kernel::PointShape::FitDimension(space.dimension)),
-      vector_indices(std::move(indices)),
       center(space.dimension),
       max_bias_magnitude(kMinTopicLength * kMinTopicLength),
-      codes(RoundUp(vector_indices.size(), kernel::kBlockRowCount) * shape.GetWordCount(), 0),
+      codes(RoundUp(indices.size(), kernel::kBlockRowCount) * shape.GetWordCount(), 0),
       tolerances(codes.size() / shape.GetWordCount(), -std::numeric_limits<float>::infinity()) {
   constexpr size_t kPrefetchDistance = 4;
-  const size_t row_count = vector_indices.size();
+  const size_t row_count = indices.size();
+  rows.reserve(row_count);
+  for (const uint32_t index : indices) {
+    const std::span ids = items.GetIds(index);
+    rows.push_back({items.GetVectors()[index], ids.front(), index, ids.size() > 1});
+    item_count += ids.size();
+  }
   std::vector<double> offset(space.dimension);
   const auto visit_offsets = [&](auto visit) {
     for (size_t row = 0; row < row_count; ++row) {
       CountIterationAndYield();
-      PrefetchFloats(vectors[vector_indices[std::min(row + kPrefetchDistance, row_count - 1)]],
-                     space.dimension);
-      LoadTopicPoint(space, vectors[vector_indices[row]], offset);
+      PrefetchFloats(rows[std::min(row + kPrefetchDistance, row_count - 1)].vector, space.dimension);
+      LoadTopicPoint(space, rows[row].vector, offset);
       MapDoubles(offset) -= ViewDoubles(center);
       visit(row);
     }
@@ -151,9 +181,12 @@ BurstTopic::BurstTopic(Space vector_space, kernel::CodeLimits limits, std::span<
                                                         : squared_length;
     min_bias = std::min(min_bias, biases[row]);
     max_bias_magnitude = std::max(max_bias_magnitude, std::abs(biases[row]));
+    axis_variance += squared_length / (row_count * space.dimension);
     radius = std::max(radius, std::sqrt(squared_length));
     row_scale = std::max(row_scale, FindMinScale(shape, offset, std::sqrt(squared_length), limits));
   });
+  mean_bias = ViewDoubles(biases).mean();
+  bias_variance = (ViewDoubles(biases).array() - mean_bias).square().mean();
   std::vector<uint32_t> words(shape.GetWordCount());
   visit_offsets([&](size_t row) {
     const kernel::CodeLengths lengths =
@@ -187,6 +220,9 @@ TopicQuery BurstTopic::MapUser(const float* user, std::span<double> offset) cons
   const double extent = query.offset_length + radius + (space.metric == Metric::kL2 ? 0 : center_length);
   query.key_offset += kRoundingFraction * extent * extent;
   query.min_key = min_bias - 2 * query.offset_length * radius;
+  query.key_deviation =
+      std::max(std::sqrt(bias_variance + 4 * query.offset_length * query.offset_length * axis_variance),
+               kMinTopicLength * kMinTopicLength);
   return query;
 }
 

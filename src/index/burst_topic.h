@@ -3,7 +3,7 @@
 #pragma once
 
 #include "index/aligned_vector.h"
-#include "index/join.h"
+#include "index/ball_matcher.h"
 #include "kernel/quantize.h"
 
 namespace snapknn::index {
@@ -29,13 +29,23 @@ struct TopicQuery {
   double key_offset;
   double min_key;        // No item of the topic has a smaller key.
   double offset_length;  // This is the length of the user's offset.
+  // This would be the standard deviation of the user's keys if the topic were isotropic.
+  double key_deviation;
 };
 
-// A row is one of the topic's vectors, as its offset from their mean.
+// One distinct vector of a topic.
+struct BurstRow {
+  const float* vector;
+  uint64_t first_id;
+  uint32_t index;  // This is an index into the DistinctItems.
+  bool has_copies;
+};
+
+// The codes are the offsets of the rows' vectors from their mean.
 struct BurstTopic {
-  // The rows are the elements of `vectors` at `indices`, which must not be empty.
-  BurstTopic(Space vector_space, kernel::CodeLimits limits, std::span<const float* const> vectors,
-             std::vector<uint32_t> indices);
+  // The rows are the vectors of `items` at `indices`, which must not be empty.
+  BurstTopic(Space vector_space, kernel::CodeLimits limits, const DistinctItems& items,
+             std::span<const uint32_t> indices);
 
   size_t GetBlockCount() const { return tolerances.size() / kernel::kBlockRowCount; }
   // Writes the user's offset, which has space.dimension components.
@@ -43,12 +53,16 @@ struct BurstTopic {
 
   Space space;
   kernel::PointShape shape;
-  std::vector<uint32_t> vector_indices;  // By row.
+  std::vector<BurstRow> rows;
+  size_t item_count = 0;  // This count includes the copies.
   std::vector<double> center;
   double center_length = 0;
   double radius = 0;  // No row is longer.
   double min_bias = 0;
   double max_bias_magnitude = 0;
+  double mean_bias = 0;
+  double bias_variance = 0;
+  double axis_variance = 0;  // This is the mean square of the rows' components.
   double row_scale = 0;
   // These two upper bounds are in units of row_scale.
   double max_code_length = 0;

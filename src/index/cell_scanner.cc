@@ -24,6 +24,15 @@ constexpr size_t kMaxPairCount = kEstimatedQueryCount * kernel::kStripRowCount;
 // Scales within a quarter of an octave share a class.
 uint32_t GetScaleClass(float scale) { return std::bit_cast<uint32_t>(scale) >> 21; }
 
+// A sink empties the balls that need no further candidates. This many queries pay for a test of that.
+constexpr size_t kMinEmptyTestQueryCount = 256;
+
+bool AreBallsEmpty(uint64_t columns, const float* tolerances) {
+  while (columns != 0 && tolerances[std::countr_zero(columns)] == CoordinateTransform::kEmptyTolerance)
+    columns &= columns - 1;
+  return columns == 0;
+}
+
 size_t DivideEvenly(size_t count, size_t max_part_size) {
   const size_t part_count = (count + max_part_size - 1) / max_part_size;
   return (count + part_count - 1) / part_count;
@@ -160,6 +169,9 @@ void CellScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test) {
     CountIterationAndYield();
     while (prefetched_count < std::min(blocks.size(), index + kPrefetchDistance + 1))
       prefetcher_.SelectBlock(*blocks[prefetched_count++]);
+    if (test.query_count >= kMinEmptyTestQueryCount &&
+        AreBallsEmpty(blocks[index]->visible_columns[view_], sink_.GetRowTolerances(*blocks[index])))
+      continue;
     const QueryList list = SelectBlockQueries(*blocks[index], test);
     if (list.size > 0) prefetcher_.RecordUse(ScanBlock(*blocks[index], list));
   }

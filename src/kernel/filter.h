@@ -114,6 +114,10 @@ struct FilterKernel {
   // Writes the passing pairs of `strip`, and returns their number.
   size_t (*estimate_pairs)(const CodeTest& test, const FineCodes& fine_codes, size_t strip, QueryList list,
                            PairEstimates output);
+  // Writes each passing pair of the block as query * kBlockRowCount + row, and returns their number. It needs
+  // the layout [query][word]. A row's bias is only tolerance_factor times its tolerance, and must not exceed
+  // kMaxThreshold.
+  size_t (*collect_pairs)(const CodeTest& test, QueryList list, uint32_t* pairs);
   // These are null unless the CPU multiplies matrix tiles. The first works like filter_block, but needs the
   // layout [query][word]. It reads word_count words per query, rounded up to kTileWordCount, and ignores the
   // excess. A thread calls the second after a scan.

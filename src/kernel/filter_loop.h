@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "kernel/filter.h"
+#include "kernel/pair_collector.h"
 
 namespace snapknn::kernel {
 
@@ -78,8 +79,8 @@ template <typename Isa>
 class FilterLoops {
  public:
   static FilterKernel CreateKernel(const char* name) {
-    return {name,        Isa::kRowLimits, Isa::kQueryLimits, Isa::kHasUnsignedRows,
-            FilterByBox, FilterBlock,     FilterStrip,       EstimatePairs<>};
+    return {name,        Isa::kRowLimits, Isa::kQueryLimits, Isa::kHasUnsignedRows,           FilterByBox,
+            FilterBlock, FilterStrip,     EstimatePairs<>,   PairCollector<Isa>::CollectPairs};
   }
 
  private:

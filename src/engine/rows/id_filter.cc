@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kBatchSize = 32;
 constexpr size_t kWordsPerGroup = 8;
+// Few groups have more members than this.
+constexpr size_t kMemberWindowSize = 16;
 
 // The word index takes the hash's high bits, so the mask takes the low ones.
 uint32_t GetBitMask(uint32_t hash) {
@@ -38,6 +40,15 @@ template <typename Getter>
 [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] uint32_t FindCandidates(
     const uint32_t* hashes, uint32_t count, const uint32_t* words, int word_shift) {
   return TestHashes([&](uint32_t index) { return hashes[index]; }, count, words, word_shift);
+}
+
+// The loop has no branch, so that the cache misses of successive calls overlap.
+[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] bool IsInWindow(const uint64_t* window,
+                                                                                      uint64_t id) {
+  uint64_t match_count = 0;
+#pragma clang loop vectorize(enable) unroll(disable)
+  for (size_t index = 0; index < kMemberWindowSize; ++index) match_count += window[index] == id ? 1 : 0;
+  return match_count != 0;
 }
 
 }  // namespace
@@ -78,8 +89,11 @@ void IdFilter::ScanElements(std::span<const Element> elements, std::vector<Index
 }
 
 void IdFilter::FindMembers(std::span<const uint64_t> ids, std::vector<uint16_t>& indices) const {
-  ScanElements(ids, indices,
-               [&](uint64_t id) { return std::ranges::binary_search(GetMembers(HashItemId(id)), id); });
+  ScanElements(ids, indices, [&](uint64_t id) {
+    const uint32_t first = group_offsets_[(HashItemId(id) >> word_shift_) / kWordsPerGroup];
+    return (first + kMemberWindowSize <= members_.size() && IsInWindow(&members_[first], id)) ||
+           std::ranges::binary_search(GetMembers(HashItemId(id)), id);
+  });
 }
 
 void IdFilter::FindHashes(std::span<const uint32_t> hashes, std::vector<uint32_t>& indices) const {

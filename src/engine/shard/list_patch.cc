@@ -36,9 +36,8 @@ struct Overlay {
   absl::InlinedVector<Neighbor, 64> entries;
 };
 
-// Returns `overlay` after the additions of `edit`, which join it if the edit names their indices.
-Overlay AddToOverlay(const Overlay& overlay, const UserEdit& edit) {
-  Overlay result;
+// Writes `overlay` after the additions of `edit`, which join it if the edit names their indices.
+void AddToOverlay(const Overlay& overlay, const UserEdit& edit, Overlay& result) {
   size_t added_count = 0;
   const auto add_entries_before = [&](const Neighbor* end) {
     for (; added_count < edit.GetAddedCount(); ++added_count) {
@@ -53,7 +52,6 @@ Overlay AddToOverlay(const Overlay& overlay, const UserEdit& edit) {
     result.AddEntry(overlay.indices[rank] + added_count, overlay.entries[rank]);
   }
   add_entries_before(nullptr);
-  return result;
 }
 
 }  // namespace
@@ -94,16 +92,22 @@ bool ListPatch::EncodeEdit(const UserEdit& edit, std::string& row) const {
   const size_t log_bytes = log_.size() + logged_bytes + (logged_bytes > 0 ? 1 : 0);
   if (logged_indices.size() > kMaxLoggedRemovalCount || log_bytes > kMaxPatchLogBytes) return false;
 
-  const Overlay overlay = AddToOverlay(kept, edit);
+  std::string_view indices = edit.added_indices;
+  std::string_view entries = indices.empty() ? "" : edit.added_entries;
+  Overlay overlay;
+  if (!kept.entries.empty()) {
+    AddToOverlay(kept, edit, overlay);
+    indices = ViewBytes(overlay.indices);
+    entries = ViewBytes(overlay.entries);
+  }
   const std::string_view hot_bound = edit.hot_bound.empty() ? hot_bound_ : edit.hot_bound;
   row.clear();
-  AppendValue(row, Header{header_.base_size, static_cast<uint16_t>(overlay.entries.size()),
+  AppendValue(row, Header{header_.base_size, static_cast<uint16_t>(entries.size() / sizeof(Neighbor)),
                           static_cast<uint8_t>(log_bytes), static_cast<uint8_t>(hot_bound.size())});
   row += log_;
   if (logged_bytes > 0)
     row += static_cast<char>(logged_entries.size() / sizeof(Neighbor) << 4 | logged_indices.size());
-  for (const std::string_view part : {ViewBytes(logged_indices), logged_entries, hot_bound,
-                                      ViewBytes(overlay.indices), ViewBytes(overlay.entries)})
+  for (const std::string_view part : {ViewBytes(logged_indices), logged_entries, hot_bound, indices, entries})
     row += part;
   return true;
 }

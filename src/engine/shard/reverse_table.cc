@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "base/scheduling.h"
 #include "engine/rows/radix_sort.h"
 
 namespace snapknn::engine {
@@ -37,6 +38,61 @@ void ReverseTable::BuildTable(ListScanner scan_lists, ParallelRunner& runner) {
   compact_stripes();
   if (entry_count > 0) CountProbe("reverse_table_built_from_lists");
   stripes_ = std::move(stripes);
+}
+
+void ReverseTable::AddHotEntries(uint32_t slot, std::span<const uint64_t> item_ids) {
+  // Fewer entries take less memory as postings.
+  constexpr size_t kMinEntryCount = 16;
+  if (!IsBuilt()) return;
+  if (item_ids.size() < kMinEntryCount && !hot_hashes_.contains(slot)) {
+    for (const uint64_t id : item_ids) AddEntry(slot, id);
+    return;
+  }
+  std::vector<uint32_t>& hashes = hot_hashes_[slot];
+  hashes.reserve(hashes.size() + item_ids.size());
+  hashes.resize(hashes.size() + item_ids.size());
+  std::ranges::transform(item_ids, hashes.end() - item_ids.size(), HashItemId);
+}
+
+void ReverseTable::PostHotEntries(uint32_t slot) {
+  const auto entry = hot_hashes_.extract(slot);
+  if (!entry) return;
+  CountProbe("hot_entries_posted");
+  for (const uint32_t hash : entry.mapped()) LogChange(slot, hash, /*is_removal=*/false);
+}
+
+// If two entries of a list have the same hash, the one that remains keeps the posting, which is always
+// searched.
+void ReverseTable::RemoveEntries(uint32_t slot, std::span<const uint64_t> item_ids) {
+  const auto entry = hot_hashes_.find(slot);
+  std::span<uint32_t> hashes;
+  if (entry != hot_hashes_.end()) hashes = entry->second;
+  for (const uint64_t id : item_ids) {
+    // A takedown removes the entries in their order, so each search ends at once.
+    if (const auto found = std::ranges::find(hashes, HashItemId(id)); found != hashes.end()) {
+      *found = hashes.front();
+      hashes = hashes.subspan(1);
+    } else {
+      LogChange(slot, HashItemId(id), /*is_removal=*/true);
+    }
+  }
+  if (entry == hot_hashes_.end()) return;
+  entry->second.erase(entry->second.begin(), entry->second.end() - hashes.size());
+  if (hashes.empty()) hot_hashes_.erase(entry);
+  if (hot_hashes_.empty()) hot_hashes_.rehash(0);
+}
+
+std::vector<uint32_t> ReverseTable::FindHotEntrySlots(const IdFilter& items) const {
+  std::vector<uint32_t> slots;
+  std::vector<uint32_t> indices;
+  for (const auto& [slot, hashes] : hot_hashes_) {
+    CountIterationAndYield();
+    // The first entry decides in a takedown.
+    items.FindHashes(std::span(hashes).first(1), indices);
+    if (indices.empty()) items.FindHashes(hashes, indices);
+    if (!indices.empty()) slots.push_back(slot);
+  }
+  return slots;
 }
 
 void ReverseTable::CompactStripes() {

@@ -141,6 +141,10 @@ void UserShard::CloseDelta() {
   if (open_delta_.GetSize() > 0) changes_.deltas.push_back(buffers_.StoreBytes(open_delta_.TakeDelta()));
 }
 
+void UserShard::CloseFullDelta() {
+  if (open_delta_.GetSize() >= delta_bytes_) CloseDelta();
+}
+
 UserShard::Changes UserShard::TakeChanges() {
   CloseDelta();
   return std::exchange(changes_, {});
@@ -325,24 +329,45 @@ void UserShard::FreeRows(RetiredRows& rows) {
   rows = {};
 }
 
-void UserShard::EditUser(Slot slot, const UserEdit& edit, const ListView* old_list) {
+void UserShard::RecordEdit(const UserEdit& edit) {
   vectors_.GetCache().RequireCapacity();
   const size_t old_delta_bytes = open_delta_.GetSize();
   open_delta_.AddEdit(edit);
   if (edit.state == UserState::kReady) metered_delta_bytes_ += open_delta_.GetSize() - old_delta_bytes;
-  if (open_delta_.GetSize() >= delta_bytes_) CloseDelta();
+}
+
+void UserShard::EditUser(Slot slot, const UserEdit& edit, const ListView* old_list) {
+  RecordEdit(edit);
+  CloseFullDelta();
   ApplyEditWithPostings(slot, edit, old_list);
 }
 
-void UserShard::ApplyEditWithPostings(Slot slot, const UserEdit& edit, const ListView* old_list) {
+void UserShard::EditHotEntries(Slot slot, const UserEdit& edit, const ListView& old_list,
+                               size_t delta_factor) {
+  // The ID table of a burst is a tenth of this size.
+  constexpr size_t kMaxWidenedBytes = 4'000'000;
+  RecordEdit(edit);
+  if (open_delta_.GetSize() >= kMaxWidenedBytes ||
+      open_delta_.GetSize() / std::max<size_t>(delta_factor, 1) >= delta_bytes_)
+    CloseFullDelta();
+  ApplyEditWithPostings(slot, edit, &old_list, /*adds_hot_entries=*/true);
+}
+
+void UserShard::ApplyEditWithPostings(Slot slot, const UserEdit& edit, const ListView* old_list,
+                                      bool adds_hot_entries) {
   if (reverse_table_.IsBuilt() && edit.GetRemovedCount() > 0) {
     const PinnedList list = ReadListUnlessKnown(slot, old_list);
-    for (size_t index = 0; index < edit.GetRemovedCount(); ++index)
-      reverse_table_.RemoveEntry(slot, list.GetIds()[LoadValue<uint16_t>(edit.removed_indices, index)]);
+    id_buffer_.resize(edit.GetRemovedCount());
+    for (size_t index = 0; index < id_buffer_.size(); ++index)
+      id_buffer_[index] = list.GetIds()[LoadValue<uint16_t>(edit.removed_indices, index)];
+    reverse_table_.RemoveEntries(slot, id_buffer_);
   }
   ApplyEdit(slot, edit, /*may_read_disk=*/true, old_list);
-  for (size_t index = 0; index < edit.GetAddedCount(); ++index)
-    reverse_table_.AddEntry(slot, LoadValue<Neighbor>(edit.added_entries, index).item_id);
+  id_buffer_.resize(edit.GetAddedCount());
+  for (size_t index = 0; index < id_buffer_.size(); ++index)
+    id_buffer_[index] = LoadValue<Neighbor>(edit.added_entries, index).item_id;
+  if (adds_hot_entries) return reverse_table_.AddHotEntries(slot, id_buffer_);
+  for (const uint64_t id : id_buffer_) reverse_table_.AddEntry(slot, id);
 }
 
 void UserShard::ReplaceUser(Slot slot, UserState state, const NeighborList& list, std::string_view vector,

@@ -107,6 +107,11 @@ class UserShard {
   void BuildReverseTable(ParallelRunner& runner);
   // See ReverseTable::FindPostings.
   std::optional<std::vector<Posting>> FindPostings(const IdFilter& items, size_t max_count = SIZE_MAX);
+  // These two are those of ReverseTable.
+  std::vector<Slot> FindHotEntrySlots(const IdFilter& items) const {
+    return reverse_table_.FindHotEntrySlots(items);
+  }
+  void PostHotEntries(Slot slot) { reverse_table_.PostHotEntries(slot); }
 
   // Returns the row-major vectors of users that are not absent.
   std::vector<float> ReadVectors(std::span<const Slot> slots) const;
@@ -135,9 +140,12 @@ class UserShard {
   // is closed and moves to `buffers`.
   void BeginRound(uint64_t round, uint64_t published_round, size_t delta_bytes = SIZE_MAX,
                   const BufferStore& buffers = {});
-  // These five methods also record the edit in the round's changes. A caller that has read the user's list
+  // These six methods also record the edit in the round's changes. A caller that has read the user's list
   // passes it as `old_list`, because each read of a spilled list is a system call.
   void EditUser(Slot slot, const UserEdit& edit, const ListView* old_list = nullptr);
+  // Works like EditUser, but the added entries go to ReverseTable::AddHotEntries. The edits of a delta share
+  // an ID table, so the delta stays open up to `delta_factor` times its size, until CloseFullDelta.
+  void EditHotEntries(Slot slot, const UserEdit& edit, const ListView& old_list, size_t delta_factor = 1);
   void SetList(Slot slot, const NeighborList& list, const ListView* old_list = nullptr);
   // Empties the list. `state` is kPending or kAbsent.
   void ResetUser(Slot slot, UserState state) { ReplaceUser(slot, state, {}, {}); }
@@ -145,6 +153,8 @@ class UserShard {
   void ResetReadyUsers();
   // Without a `filter`, a present user keeps its filter.
   void PutUser(uint64_t id, std::span<const float> vector, std::optional<std::string_view> filter = {});
+  // Closes the open delta if it has reached the round's size.
+  void CloseFullDelta();
 
   struct Changes {
     std::vector<Buffer> deltas;              // The deltas must be applied in this order.
@@ -192,8 +202,10 @@ class UserShard {
   // Returns false, and changes nothing, if the edit needs a spilled list but must not read the disk.
   bool ApplyEdit(Slot slot, const UserEdit& edit, bool may_read_disk = true,
                  const ListView* old_list = nullptr);
+  void RecordEdit(const UserEdit& edit);
   // Also updates the reverse table, if there is one.
-  void ApplyEditWithPostings(Slot slot, const UserEdit& edit, const ListView* old_list = nullptr);
+  void ApplyEditWithPostings(Slot slot, const UserEdit& edit, const ListView* old_list = nullptr,
+                             bool adds_hot_entries = false);
   void EditInPlace(Slot slot, const UserEdit& edit);
   bool TryEditPatch(Slot slot, const UserEdit& edit, uint16_t list_size);
   void EditCopy(Slot slot, const UserEdit& edit, uint16_t list_size, const ListView* known_list = nullptr);
@@ -249,6 +261,7 @@ class UserShard {
   BufferStore buffers_;
   std::vector<std::byte> row_buffer_;
   std::string patch_buffer_;
+  std::vector<uint64_t> id_buffer_;
 };
 
 template <typename Visitor>

@@ -25,7 +25,7 @@ void UserShard::AbortRound(uint64_t round) {
     User& user = users_[slots[index]];
     if (reverse_table_.IsBuilt()) {
       const PinnedList list = ReadList(slots[index]);
-      for (const uint64_t id : list.GetIds()) reverse_table_.RemoveEntry(slots[index], id);
+      reverse_table_.RemoveEntries(slots[index], list.GetIds());
     }
     const std::lock_guard user_lock(GetUserMutex(user.id));
     while (user.undo.round == round) {

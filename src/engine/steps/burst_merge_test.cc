@@ -35,22 +35,27 @@ class BurstMergeTest : public testing::Test {
     return vector;
   }
 
-  // Runs the merge step of a round that removes `removed_ids` and adds `item_count` hot items. Returns its
-  // delta.
-  std::string MergeRound(std::vector<uint64_t> removed_ids, size_t item_count) {
+  // Runs the merge step of a round that removes `removed_ids`, adds `item_count` hot items, and has the
+  // `hits` of other items. Returns its delta.
+  std::string MergeRound(std::vector<uint64_t> removed_ids, size_t item_count, Rows<Neighbor> hits = {}) {
     ++round_;
     users_.BeginRound(round_, round_ - 1);
+    const size_t old_hot_count = hot_items_.GetSize();
     hot_items_.RemoveItems(removed_ids);
+    const bool removes_hot_items = hot_items_.GetSize() < old_hot_count;
     for (const uint64_t id : removed_ids) hot_vectors_.erase(id);
     ItemRows burst;
     for (; burst.GetSize() < item_count; ++next_id_)
       burst.AddRow(next_id_, hot_vectors_[next_id_] = DrawVector(1e-4F));
     hot_items_.InsertItems(ViewItems(burst), node_.runner);
-    Rows<Neighbor> markers;
-    for (uint64_t id = 0; item_count > 0 && id < kFanCount; ++id) markers.AddRow(id, {}, index::kBurstMarker);
-    if (item_count > 0) node_.DeliverRows<Hits>(markers);
-    EXPECT_TRUE(MergeChanges(node_.context, {}, {node_.changes, std::move(removed_ids), burst, hot_items_})[0]
-                    .empty());
+    for (uint64_t id = 0; item_count > 0 && id < kFanCount; ++id) hits.AddRow(id, {}, index::kBurstMarker);
+    if (!hits.IsEmpty()) node_.DeliverRows<Hits>(hits);
+    const MergeInput input{.changes = node_.changes,
+                           .removed_ids = std::move(removed_ids),
+                           .new_hot_items = burst,
+                           .hot_items = hot_items_,
+                           .removes_hot_items = removes_hot_items};
+    EXPECT_TRUE(MergeChanges(node_.context, {}, input)[0].empty());
     hot_items_.CommitRound();
     std::string delta;
     for (const Buffer& part : users_.TakeChanges().deltas) delta += *part.ReadBytes();
@@ -116,6 +121,44 @@ TEST_F(BurstMergeTest, TakedownAndAnotherBurstShareARound) {
   MergeRound(ListIds(0, 1900), 300);
   ExpectExactLists();
   MergeRound({}, 2000);
+  ExpectExactLists();
+}
+
+TEST_F(BurstMergeTest, BurstAddsNoPostingsAndOneRemovalEditsOnlyItsFans) {
+  MergeRound({}, 2000);
+  EXPECT_TRUE(users_.FindPostings(IdFilter(ListIds(0, 2000))).value().empty());
+  const uint64_t id = users_.ReadList(7).GetEntry(30).item_id;
+  size_t holder_count = 0;
+  for (Slot slot = 0; slot < kFanCount; ++slot)
+    holder_count += std::ranges::count(users_.ReadList(slot).GetIds(), id);
+  EXPECT_LT(holder_count, kFanCount / 4);
+  EXPECT_EQ(users_.FindHotEntrySlots(IdFilter({id})).size(), holder_count);
+  EXPECT_EQ(CountEdits(MergeRound({id}, 0)), holder_count);
+  ExpectExactLists();
+}
+
+TEST_F(BurstMergeTest, FindsTheEntryOfADemotedItemWhenItIsRemoved) {
+  MergeRound({}, 2000);
+  const uint64_t id = users_.ReadList(7).GetEntry(0).item_id;
+  const std::vector<float> vector = hot_vectors_.at(id);
+  Rows<Neighbor> hits;
+  for (Slot slot = 0; slot < kFanCount; ++slot) {
+    hits.AddRow(users_.GetUsers()[slot].id, {},
+                {ComputeDistance(kSpace, users_.ReadVectors({&slot, 1}).data(), vector.data()), id});
+  }
+  MergeRound({id}, 0, hits);
+  EXPECT_EQ(users_.ReadList(7).GetEntry(0).item_id, id);
+  MergeRound({id}, 0);
+  ExpectExactLists();
+}
+
+TEST_F(BurstMergeTest, AbortedTakedownLeavesTheBurstsEntriesRemovable) {
+  MergeRound({}, 2000);
+  const NeighborList list = users_.ReadList(7).CopyList();
+  MergeRound(ListIds(0, 2000), 0);
+  users_.AbortRound(round_--);
+  EXPECT_TRUE(users_.ReadList(7).CopyList() == list);
+  MergeRound(ListIds(0, 2000), 0);
   ExpectExactLists();
 }
 

@@ -169,8 +169,10 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
   auto limit_pages = context.inbox.TakePages<HitLimits>(context.buffers.GetPageBytes());
   const size_t page_count = std::max(hit_pages.size(), limit_pages.size());
   if (page_count > 1) CountProbe("hits_merged_in_pages");
+  HotIdSet hot_ids(input.hot_items);
   std::map<uint32_t, ShardMerger> mergers;
-  for (Shard* shard : context.primaries) mergers.try_emplace(shard->index, context, *shard, input.hot_items);
+  for (Shard* shard : context.primaries)
+    mergers.try_emplace(shard->index, context, *shard, input.hot_items, hot_ids);
   const IdFilter no_items({});
   for (size_t page = 0; page < page_count; ++page) {
     std::vector<std::vector<UserHit>> hits = TakeHits(context, hit_pages, page);
@@ -181,8 +183,9 @@ PrimarySlots MergeChanges(StepContext& context, const pb::StepRequest::Merge& re
       ShardMerger& merger = mergers.at(shard.index);
       std::span<const Posting> excluded_entries;
       if (page == 0) excluded_entries = input.changes.at(shard.index).excluded_entries;
-      merger.ApplyRemovalsAndHits(page == 0 ? removed : no_items, excluded_entries,
-                                  std::move(hits[shard.index]), /*is_last_pass=*/page + 1 == page_count);
+      merger.ApplyRemovalsAndHits(page == 0 ? removed : no_items, page == 0 && input.removes_hot_items,
+                                  excluded_entries, std::move(hits[shard.index]),
+                                  /*is_last_pass=*/page + 1 == page_count);
       merger.ApplyLimits(std::move(limits[shard.index]));
       if (page + 1 == page_count && merger.CountBurstUsers() == 0) merger.RepairLists();
     });

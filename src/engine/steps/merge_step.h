@@ -11,6 +11,7 @@ struct MergeInput {
   const ItemRows& new_hot_items;
   const index::VersionedItemIndex& hot_items;  // This index includes the new hot items.
   bool ends_at_cutoff = false;
+  bool removes_hot_items = true;  // This flag may be false if none of removed_ids was hot.
 };
 
 // Has the slots of some users for each shard of StepContext::primaries, in that order.

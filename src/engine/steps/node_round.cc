@@ -100,9 +100,7 @@ std::vector<PendingSegment> NodeRound::RunStep(StepContext& context, const pb::S
       AnswerScoreRequests(context, changes_);
       break;
     case pb::StepRequest::kMatch:
-      removed_item_ids_ = context.inbox.TakeRows<RemovedItems>().ids;
-      new_hot_items_ = context.inbox.TakeRows<NewHotItems>();
-      member_.MatchItems(context, removed_item_ids_, new_hot_items_, request.match());
+      MatchItems(context, request.match());
       break;
     case pb::StepRequest::kMerge:
       MergeAndStartSearches(context, request.merge());
@@ -144,11 +142,19 @@ void NodeRound::ResolveChanges(StepContext& context, const pb::StepRequest::Reso
   if (request.has_cutoff_time_ms()) hot_item_test->DemoteItems(changes_, request.cutoff_time_ms());
 }
 
+void NodeRound::MatchItems(StepContext& context, const pb::JoinMode& mode) {
+  removed_item_ids_ = context.inbox.TakeRows<RemovedItems>().ids;
+  new_hot_items_ = context.inbox.TakeRows<NewHotItems>();
+  const size_t max_hot_count = member_.GetHotItems().GetSize() + new_hot_items_.GetSize();
+  member_.MatchItems(context, removed_item_ids_, new_hot_items_, mode);
+  removes_hot_items_ = member_.GetHotItems().GetSize() < max_hot_count;
+}
+
 void NodeRound::MergeAndStartSearches(StepContext& context, const pb::StepRequest::Merge& request) {
   const PrimarySlots slots =
       MergeChanges(context, request,
                    {changes_, std::exchange(removed_item_ids_, {}), std::exchange(new_hot_items_, {}),
-                    member_.GetHotItems(), ends_at_cutoff_});
+                    member_.GetHotItems(), ends_at_cutoff_, removes_hot_items_});
   std::vector<BallProfile> old_balls;
   for (const auto& [shard, changes] : changes_)
     std::ranges::copy(changes.old_balls, std::back_inserter(old_balls));

@@ -37,6 +37,7 @@ class NodeRound {
 
  private:
   void ResolveChanges(StepContext& context, const pb::StepRequest::Resolve& request);
+  void MatchItems(StepContext& context, const pb::JoinMode& mode);
   void MergeAndStartSearches(StepContext& context, const pb::StepRequest::Merge& request);
   std::vector<PendingSegment> FinishRound(StepContext& context, const pb::StepRequest::Finish& request);
   void PrepareRound(StepContext& context);
@@ -53,6 +54,7 @@ class NodeRound {
   SearchBatch searches_;
   PartitionChanges partition_changes_;
   std::map<uint32_t, ChangeEncoder> change_encoders_;  // By primary shard, if the round publishes.
+  bool removes_hot_items_ = false;
   bool ends_at_cutoff_ = false;
   bool publishes_ = false;
 };

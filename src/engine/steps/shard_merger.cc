@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "engine/rows/radix_sort.h"
+#include "index/aligned_vector.h"
 
 namespace snapknn::engine {
 namespace {
@@ -40,8 +41,9 @@ void ShardMerger::SortHits(std::vector<UserHit>& hits) const {
   SortByKey(hits, users_.GetUsers().size(), &UserHit::user);
 }
 
-void ShardMerger::ApplyRemovalsAndHits(const IdFilter& removed, std::span<const Posting> excluded_entries,
-                                       std::vector<UserHit> hits, bool is_last_pass) {
+void ShardMerger::ApplyRemovalsAndHits(const IdFilter& removed, bool removes_hot_items,
+                                       std::span<const Posting> excluded_entries, std::vector<UserHit> hits,
+                                       bool is_last_pass) {
   SortHits(hits);
   std::erase_if(hits, [&](const UserHit& hit) {
     if (hit.neighbor != index::kBurstMarker) return false;
@@ -50,17 +52,20 @@ void ShardMerger::ApplyRemovalsAndHits(const IdFilter& removed, std::span<const 
   });
   // Sorting the postings copies them.
   auto found_postings = users_.FindPostings(removed, context_.GetTaskBytes() / sizeof(Posting) / 2);
-  scanned_removals_ = found_postings ? nullptr : &removed;
-  if (!found_postings) CountProbe("list_scan");
+  removed_items_ = &removed;
+  scanned_slots_ = {};
+  if (!found_postings) {
+    CountProbe("list_scan");
+    for (const Slot slot : users_.FindReadySlots()) scanned_slots_.AddSlot(slot);
+  } else if (removes_hot_items) {
+    for (const Slot slot : users_.FindHotEntrySlots(removed)) scanned_slots_.AddSlot(slot);
+  }
   std::vector<Posting> postings = std::move(found_postings).value_or(std::vector<Posting>());
   if (!excluded_entries.empty()) {
     postings.insert(postings.end(), excluded_entries.begin(), excluded_entries.end());
     SortByKey(postings, users_.GetUsers().size(), &Posting::slot);
   }
-  SlotSet slot_set;
-  if (scanned_removals_ != nullptr) {
-    for (const Slot slot : users_.FindReadySlots()) slot_set.AddSlot(slot);
-  }
+  SlotSet slot_set = scanned_slots_;
   for (const UserHit& hit : hits) slot_set.AddSlot(hit.user);
   for (const Posting& posting : postings) slot_set.AddSlot(posting.slot);
   const std::vector<Slot> slots = slot_set.ListSlots();
@@ -73,16 +78,17 @@ void ShardMerger::ApplyRemovalsAndHits(const IdFilter& removed, std::span<const 
              TakePrefix(next_hits, slot, &UserHit::user), is_last_pass);
   });
   RepairQueuedLists();
+  users_.CloseFullDelta();
 }
 
-void ShardMerger::FindRemovedIndices(const ListView& list, std::span<const Posting> postings) {
+void ShardMerger::FindRemovedIndices(Slot slot, const ListView& list, std::span<const Posting> postings) {
   removed_indices_.clear();
-  if (scanned_removals_ != nullptr) scanned_removals_->FindMembers(list.GetIds(), removed_indices_);
+  if (scanned_slots_.ContainsSlot(slot)) removed_items_->FindMembers(list.GetIds(), removed_indices_);
   for (const Posting& posting : postings) {
     if (const uint64_t number = FindIdNumber(list.GetIds().data(), list.GetSize(), posting.item_id))
       removed_indices_.push_back(number - 1);
   }
-  if (removed_indices_.size() <= 1) return;
+  if (removed_indices_.size() <= 1 || postings.empty()) return;
   // A bitmap sorts a takedown's indices several times faster than comparisons do.
   absl::InlinedVector<uint64_t, 4> words(list.GetSize() / 64 + 1);
   for (const uint16_t index : removed_indices_) words[index / 64] |= uint64_t{1} << index % 64;
@@ -127,7 +133,7 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
   // A user that this round has changed or deleted drops its hits.
   if (user.state != UserState::kReady) return;
   const PinnedList list = users_.ReadList(slot);
-  FindRemovedIndices(list, postings);
+  FindRemovedIndices(slot, list, postings);
   FindAddedEntries(user.id, list, hits);
   if ((removed_indices_.empty() && added_entries_.empty()) || ResetIfBeyondQuota(slot)) return;
 
@@ -135,11 +141,17 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
   shortened_list_count_ += !removed_indices_.empty();
   lost_entry_count_ += list.GetSize() - size;
   // The hits of a later pass would repeat the entries of a repair.
-  const bool may_repair = is_last_pass && list.GetHotBound() != kUnbounded &&
+  const bool may_repair = is_last_pass && list.GetHotBound() != kUnbounded && added_entries_.empty() &&
                           removed_indices_.size() > context_.policy.GetMaxHotLength() - context_.policy.k;
-  if (!may_repair && (size <= context_.policy.GetMaxLength() || added_entries_.empty() ||
-                      size <= reserves_.GetPolicy(slot).GetMaxLength())) {
-    if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
+  if (may_repair) {
+    size_t last_rank = context_.policy.k - 1;
+    for (const uint16_t index : removed_indices_) last_rank += index <= last_rank ? 1 : 0;
+    if (size < context_.policy.k || list.GetEntry(last_rank) > list.GetHotBound())
+      return QueueRepair(slot, removed_indices_);
+  }
+  if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
+  if (size <= context_.policy.GetMaxLength() || added_entries_.empty() ||
+      size <= reserves_.GetPolicy(slot).GetMaxLength()) {
     return users_.EditUser(slot,
                            {.user_id = user.id,
                             .removed_indices = ViewBytes(removed_indices_),
@@ -158,8 +170,8 @@ void ShardMerger::EditList(Slot slot, std::span<const Posting> postings, std::sp
   }
   const auto first_added = entries.insert(entries.end(), added_entries_.begin(), added_entries_.end());
   std::inplace_merge(entries.begin(), first_added, entries.end());
-  if (may_repair && !context_.policy.IsProven(new_list)) return QueueRepair(slot, std::move(new_list));
-  if (size < context_.policy.k || list.GetHotBound() != kUnbounded) unverified_slots_.AddSlot(slot);
+  // The copy that replaces a demoted item has the same key, so the edit will not name its entry.
+  if (scanned_slots_.ContainsSlot(slot) && !removed_indices_.empty()) users_.PostHotEntries(slot);
   StoreList(slot, list, std::move(new_list));
 }
 
@@ -197,10 +209,9 @@ void ShardMerger::MatchBurst(HotSearch search_burst) {
   }
 }
 
-void ShardMerger::QueueRepair(Slot slot, NeighborList list) {
-  list.hot_bound = kUnbounded;
+void ShardMerger::QueueRepair(Slot slot, std::span<const uint16_t> removed_indices) {
   queued_slots_.push_back(slot);
-  queued_lists_.push_back(std::move(list));
+  queued_removals_.emplace_back(removed_indices.begin(), removed_indices.end());
   queued_weight_ += shard_.GetSearchWeight(slot);
   // The lists of a smaller batch stay in the CPU's cache.
   constexpr size_t kMaxBatchSize = 512;
@@ -212,17 +223,19 @@ void ShardMerger::RepairQueuedLists() {
     return hot_items_.SearchCurrent(queries, context_.runner, context_.stop);
   };
   if (!queued_slots_.empty() && !context_.stop.stop_requested())
-    SearchHotItems(search_items, queued_slots_, queued_lists_);
+    SearchHotItems(search_items, queued_slots_, queued_removals_);
   repair_count_ += queued_slots_.size();
   queued_slots_.clear();
-  queued_lists_.clear();
+  queued_removals_.clear();
   queued_weight_ = 0;
 }
 
 void ShardMerger::SearchHotItems(HotSearch search_items, std::span<const Slot> slots,
-                                 std::span<NeighborList> repaired_lists) {
-  const bool is_repair = !repaired_lists.empty();
+                                 std::span<const std::vector<uint16_t>> removed_indices) {
+  const bool is_repair = !removed_indices.empty();
   const uint32_t limit = context_.policy.GetMaxHotLength();
+  // Only one shard per thread is being edited, so its open delta may take the memory of the others.
+  const size_t delta_factor = context_.primaries.size() / context_.runner.GetThreadCount();
   std::vector<std::vector<Neighbor>> hits(slots.size());
   // The users' vectors are usually spilled, and no hot item may remain after a takedown.
   if (hot_items_.GetSize() > 0) {
@@ -242,12 +255,18 @@ void ShardMerger::SearchHotItems(HotSearch search_items, std::span<const Slot> s
     hits = context_.CountPairs(search_items(queries)).hits;
   }
   users_.VisitSlots(slots, [&](size_t index) {
+    const std::span next_hits = hits[std::min(index + 2, slots.size() - 1)];
+    index::PrefetchFloats(next_hits.data(), next_hits.size_bytes() / sizeof(float));
     if ((!is_repair && hits[index].empty()) || ResetIfBeyondQuota(slots[index])) return;
     const PinnedList old_list = users_.ReadList(slots[index]);
-    NeighborList list = is_repair ? std::move(repaired_lists[index]) : old_list.CopyList();
-    AddHotEntries(list, hits[index], limit);
-    const bool is_proven = StoreList(slots[index], old_list, std::move(list), hits[index]);
-    if (is_repair && !is_proven) unverified_slots_.AddSlot(slots[index]);
+    hot_ids_.FindMembers(old_list.GetIds(), hot_indices_);
+    burst_edit_.MergeHits(context_.policy, old_list, hot_indices_,
+                          is_repair ? std::optional(std::span(removed_indices[index])) : std::nullopt,
+                          hits[index]);
+    if (!burst_edit_.IsEmpty())
+      users_.EditHotEntries(slots[index], burst_edit_.GetEdit(users_.GetUsers()[slots[index]].id), old_list,
+                            delta_factor);
+    if (is_repair && !burst_edit_.IsProven()) unverified_slots_.AddSlot(slots[index]);
   });
 }
 
@@ -256,10 +275,10 @@ void ShardMerger::RepairLists() {
   const std::vector<Slot> slots = unverified_slots_.ListSlots();
   users_.VisitSlots(slots, [&](size_t index) {
     const PinnedList list = users_.ReadList(slots[index]);
-    if (!policy.IsProven(list) && list.GetHotBound() != kUnbounded)
-      QueueRepair(slots[index], list.CopyList());
+    if (!policy.IsProven(list) && list.GetHotBound() != kUnbounded) QueueRepair(slots[index], {});
   });
   RepairQueuedLists();
+  users_.CloseFullDelta();
 
   uint64_t refill_count = 0;
   for (const Slot slot : slots) {
@@ -279,21 +298,14 @@ void ShardMerger::RepairLists() {
   if (quota_reset_count_ > 0) CountProbe("delta_quota_reached");
 }
 
-bool ShardMerger::StoreList(Slot slot, const ListView& old_list, NeighborList list,
-                            std::span<const Neighbor> hot_entries) {
+void ShardMerger::StoreList(Slot slot, const ListView& old_list, NeighborList list) {
   const bool has_hot_items = hot_items_.GetSize() > 0;
   if (has_hot_items) {
     for (const uint64_t id : old_list.GetIds()) hot_items_.PrefetchItem(id);
   }
-  // TrimList tests the entries in ascending order.
-  reserves_.GetPolicy(slot).TrimList(list, [&](uint64_t id) {
-    if (hot_entries.empty() || hot_entries.front().item_id != id)
-      return has_hot_items && hot_items_.ContainsItem(id);
-    hot_entries = hot_entries.subspan(1);
-    return true;
-  });
+  reserves_.GetPolicy(slot).TrimList(
+      list, [&](uint64_t id) { return has_hot_items && hot_items_.ContainsItem(id); });
   users_.SetList(slot, list, &old_list);
-  return context_.policy.IsProven(list);
 }
 
 }  // namespace snapknn::engine
