@@ -117,7 +117,7 @@ client-tools:
 
 test-clients: dependencies client-tools build ## Test with current redis-py, pyarrow, Node.js, Prometheus and a browser (needs micromamba)
 	$(WITH_CONDA) npm ci --prefix examples/node --no-audit --no-fund
-	$(WITH_CONDA) python $(PARALLEL_PYTEST) clients/python tests/server/test_{alerts,monitoring}.py \
+	$(WITH_CONDA) python $(PARALLEL_PYTEST) clients/python tests/clients tests/server/test_{alerts,monitoring}.py \
 	  tests/tools/test_{certificate_trust,deployment,examples,kafka_example,label_import,python_client,python_feed,tables}.py
 
 test-debug: test-debug-simulation test-debug-cluster ## Run the simulation and a cluster in an unoptimized build

@@ -2,6 +2,7 @@
 
     sudo apt-get install redis-server redis-tools python3-numpy python3-psutil
     /usr/bin/python3 bench/compare_redis.py --repeats 3
+    /usr/bin/python3 bench/compare_redis.py --own-get  # Compares with snapknn's own GET instead.
 
 Each server is pinned to one core, and redis-benchmark runs on the others. Both servers hold --users keys,
 which are drawn uniformly, and their replies have the same size. The contenders alternate. The metadata
@@ -10,6 +11,7 @@ members take no part in a lookup, so their constant CPU use is reported apart.
 
 import argparse
 import contextlib
+import dataclasses
 import json
 import os
 import socket
@@ -28,6 +30,8 @@ DIMENSION, K, ITEM_COUNT = 16, 50, 10_000
 # The bytes that `*2 :1 *1` adds to the reply of a KNN.GET, compared with that of a GET.
 ENVELOPE_BYTES = 12
 CONNECTION_COUNT = 50
+# redis-benchmark substitutes 12 digits. The first one keeps a key of GET free of leading zeros.
+KEY_PATTERN, FIRST_KEY = "1__rand_int__", 10**12
 # A run alternates between the servers in slices of about a second, since the machine's speed drifts.
 SLICE_COUNT = 8
 UNPIPELINED_SLICE_REQUEST_COUNT = 50_000
@@ -86,6 +90,7 @@ def start_snapknn(
     generator = np.random.default_rng(1)
     for name, row_count in [("users", options.users), ("items", ITEM_COUNT)]:
         np.save(directory / name, generator.standard_normal((row_count, DIMENSION), dtype=np.float32))
+    np.save(directory / "user-ids", FIRST_KEY + np.arange(options.users, dtype=np.uint64))
     cluster_flags = ["--directory", directory / "cluster"]
     try:
         run_command(
@@ -103,6 +108,7 @@ def start_snapknn(
         run_command(
             *(options.binary, "import", "--endpoint", endpoint, *security_flags, "--wait"),
             *("--users", directory / "users.npy", "--items", directory / "items.npy"),
+            *("--user-ids", directory / "user-ids.npy"),
         )
         nodes, members = (
             [psutil.Process(entry["pid"]) for entry in cluster["processes"] if entry["role"] == role]
@@ -112,7 +118,7 @@ def start_snapknn(
         for node in nodes:
             pin_process(node, core)
         client_flags = create_client_flags(int(endpoint.rsplit(":", 1)[1]), security)
-        yield Server("snapknn", client_flags, ["KNN.GET", "USERS", "__rand_int__"], nodes, members), security
+        yield Server("snapknn", client_flags, ["KNN.GET", "USERS", KEY_PATTERN], nodes, members), security
     finally:
         run_command(options.binary, "cluster", "down", *cluster_flags)
 
@@ -139,16 +145,16 @@ def start_redis(key_count: int, security: Security | None, directory: Path, core
             pin_process(process, core)
             client_flags = create_client_flags(port, security)
             value = b"x" * (8 * K + ENVELOPE_BYTES)
-            commands = b"".join(b"SET %012d %s\r\n" % (key, value) for key in range(key_count))
+            commands = b"".join(b"SET %d %s\r\n" % (FIRST_KEY + key, value) for key in range(key_count))
             run_command("redis-cli", "--no-auth-warning", *client_flags, "--pipe", stdin=commands)
-            yield Server("Redis", client_flags, ["GET", "__rand_int__"], [process], [])
+            yield Server("Redis", client_flags, ["GET", KEY_PATTERN], [process], [])
         finally:
             child.terminate()
 
 
 def check_reply(server: Server, key_count: int) -> None:
     """redis-benchmark exits on an error reply, but does not notice a nil."""
-    command = [*server.command[:-1], f"{key_count - 1:012d}"]
+    command = [*server.command[:-1], str(FIRST_KEY + key_count - 1)]
     reply = run_command("redis-cli", "--no-auth-warning", *server.client_flags, *command)
     if len(reply) < 8 * K:
         raise OSError(f"{server.name} answered {command} with {reply!r}")
@@ -183,8 +189,8 @@ def compare_servers(servers: list[Server], depth: int, options: argparse.Namespa
         metadata_cores = statistics.median(usage.metadata_core_seconds / usage.seconds for usage in slices)
         rate_text = " ".join(f"{rate:>9,.0f}" for rate in rates[-1])
         print(f"  {server.name:<8} per core-second: {rate_text}   metadata cores: {metadata_cores:.2f}")
-    ratios = rates[0] / rates[1]
-    print(f"  snapknn / Redis: median {np.median(ratios):.2f}, worst {min(ratios):.2f}", flush=True)
+    ratios, names = rates[0] / rates[1], " / ".join(server.name for server in servers)
+    print(f"  {names}: median {np.median(ratios):.2f}, worst {min(ratios):.2f}", flush=True)
 
 
 def main() -> None:
@@ -195,7 +201,10 @@ def main() -> None:
     parser.add_argument("--users", type=int, default=200_000, help="users and keys (default: 200000)")
     parser.add_argument("--nodes", type=int, default=1, help="above 2, the first node forwards some lookups")
     parser.add_argument("--secure", action="store_true", help="use TLS and a password on both servers")
+    parser.add_argument("--own-get", action="store_true", help="compare snapknn's GET with its KNN.GET")
     options = parser.parse_args()
+    if options.own_get and options.nodes > 2:
+        parser.error("--own-get needs at most 2 nodes, since redis-benchmark follows no redirect")
     if min(options.repeats, options.users, *options.depths) < 1:
         parser.error("--repeats, --users and --depths must be at least 1")
     server_core, *client_cores = sorted(os.sched_getaffinity(0))
@@ -205,13 +214,21 @@ def main() -> None:
         with (
             tempfile.TemporaryDirectory() as directory,
             start_snapknn(options, Path(directory), server_core) as (snapknn, security),
-            start_redis(options.users, security, Path(directory), server_core) as redis,
+            contextlib.ExitStack() as stack,
         ):
+            if options.own_get:
+                servers = [
+                    dataclasses.replace(snapknn, name="GET", command=["GET", KEY_PATTERN]),
+                    dataclasses.replace(snapknn, name="KNN.GET"),
+                ]
+            else:
+                redis = start_redis(options.users, security, Path(directory), server_core)
+                servers = [snapknn, stack.enter_context(redis)]
             os.sched_setaffinity(0, client_cores)
-            for server in (snapknn, redis):
+            for server in servers:
                 check_reply(server, options.users)
             for depth in options.depths:
-                compare_servers([snapknn, redis], depth, options)
+                compare_servers(servers, depth, options)
     except (OSError, subprocess.CalledProcessError) as error:
         raise SystemExit(f"error: {error}") from error
 

@@ -7,6 +7,7 @@
 #include "node/election.h"
 #include "node/evacuation.h"
 #include "node/lookup/lookup_service.h"
+#include "node/lookup/redirect.h"
 #include "node/metadata_monitor.h"
 #include "node/readiness_checker.h"
 #include "node/search/search_executor.h"
@@ -206,6 +207,7 @@ class ClusterNode : public Node {
     const rpc::Topology* topology = engine_.GetTopology().get();
     if (topology == nullptr) return table;
     table.set_epoch(topology->GetEpoch());
+    table.set_own_endpoint(options_.endpoint);
     table.set_shard_hash(topology->GetPlacement().schema().shard_hash());
     const std::vector<rpc::NodeId>& nodes = topology->GetLiveNodes();
     for (const rpc::NodeId node : nodes) table.add_endpoints(topology->GetMember(node).endpoint());
@@ -218,6 +220,16 @@ class ClusterNode : public Node {
       if (topology->GetBackup(shard) != topology->GetPrimary(shard)) add_node(topology->GetBackup(shard));
     }
     return table;
+  }
+
+  std::optional<ShardHash> GetShardHash() const override {
+    return engine_.GetTopology() ? std::optional(engine_.GetTopology()->GetShardMap().GetHash())
+                                 : std::nullopt;
+  }
+
+  std::string_view FindRedirect(uint64_t user_id) const override {
+    return engine_.GetTopology() ? node::FindRedirect(*engine_.GetTopology(), options_.endpoint, user_id)
+                                 : "";
   }
 
   Task<pb::InspectReply> InspectId(pb::InspectRequest request) override {

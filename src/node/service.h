@@ -146,6 +146,11 @@ class Service {
   // Returns the status without the metadata members, whose probes load etcd and may take a second.
   virtual Task<pb::ClusterStatus> GetCoordinatorStatus() = 0;
   virtual pb::RoutingTable GetRoutingTable() const = 0;
+  // Returns nothing before the node has joined the cluster.
+  virtual std::optional<ShardHash> GetShardHash() const = 0;
+  // Returns the endpoint to which a Redis Cluster client should send the user's lookups, or an empty string
+  // for this node. The result is valid until the caller returns to the event loop.
+  virtual std::string_view FindRedirect(uint64_t user_id) const = 0;
   virtual Task<pb::InspectReply> InspectId(pb::InspectRequest request) = 0;
   virtual Task<pb::ExportReply> ExportShard(pb::ExportRequest request) = 0;
   virtual Task<> RunAdminAction(pb::AdminRequest request, RequestOrigin origin = {}) = 0;

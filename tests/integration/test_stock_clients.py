@@ -45,7 +45,7 @@ def test_redis_py_with_default_settings(cluster):
         assert "redis_version" in client.info()
         assert client.execute_command("KNN.GET", "USERS", 1, 2)[1] == [pack_ids([65, 66]), None]
         with pytest.raises(redis.ResponseError, match=r"^unknown command"):
-            client.get("key")
+            client.set("key", "value")
         with pytest.raises(redis.ResponseError):
             client.execute_command("SELECT", 1)
 

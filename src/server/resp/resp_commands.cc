@@ -70,8 +70,12 @@ void RespConnection::RunCall(Kind kind, size_t byte_count, Call call, Write writ
 
 void RespConnection::RunGet(Arguments arguments) {
   LookupFormat format;
+  node::LookupRequest request = ParseLookup(arguments, front_end_.service.GetConfig().k, format);
+  StartLookup(std::move(request), format);
+}
+
+void RespConnection::StartLookup(node::LookupRequest request, LookupFormat format) {
   const uint32_t k = front_end_.service.GetConfig().k;
-  node::LookupRequest request = ParseLookup(arguments, k, format);
   request.receive_time = input_time_;
   // A large lookup chooses its snapshot late, so a later lookup beside it could read an older one.
   const bool is_unordered = request.IsLarge() && request.mode != node::LookupRequest::Mode::kExactSnapshot;

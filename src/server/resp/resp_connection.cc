@@ -22,14 +22,15 @@ constexpr RespParser::Limits kAnonymousLimits{16, 16 << 10};
 
 bool EndsTransaction(std::string_view name) { return IsKeyword(name, "EXEC") || IsKeyword(name, "DISCARD"); }
 
-void RequireArgumentCount(std::string_view command, Arguments arguments, size_t minimum, size_t maximum) {
+}  // namespace
+
+void RespConnection::RequireArgumentCount(std::string_view command, Arguments arguments, size_t minimum,
+                                          size_t maximum) {
   if (arguments.size() < minimum || arguments.size() > maximum) {
     throw Error(ErrorCode::kInvalid, "{} has {} arguments, but takes {} to {}", command, arguments.size(),
                 minimum, maximum);
   }
 }
-
-}  // namespace
 
 void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket) {
   net::SetKeepAlive(socket, 60s);
@@ -339,11 +340,12 @@ void RespConnection::FlushReplies() {
   ScheduleTurn();
 }
 
-void RespConnection::RunCommand(std::vector<std::string>& arguments) {
+std::span<const RespConnection::Command> RespConnection::GetCommands() {
   using Self = RespConnection;
   static constexpr auto kCommands = std::to_array<Command>({
       // The search is linear, so the most frequent commands come first.
-      {"KNN.GET", Role::kRead, &Self::RunGet},         {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
+      {"KNN.GET", Role::kRead, &Self::RunGet},         {"GET", Role::kRead, &Self::RunKeyGet},
+      {"MGET", Role::kRead, &Self::RunMultiGet},       {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
       {"KNN.SEARCH", Role::kRead, &Self::RunSearch},   {"KNN.CHANGES", Role::kRead, &Self::RunChanges},
       {"KNN.OFFSET", Role::kRead, &Self::RunOffset},   {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},
       {"KNN.INFO", Role::kRead, &Self::RunRecord},     {"KNN.STATUS", Role::kRead, &Self::RunStatus},
@@ -354,8 +356,20 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
       {"INFO", Role::kRead, &Self::RunInfo},           {"CLIENT", Role::kRead, &Self::RunClient},
       {"MULTI", Role::kNone, &Self::RunMulti},         {"QUIT", Role::kNone, &Self::RunQuit},
       {"AUTH", Role::kNone, &Self::RunAuth},           {"HELLO", Role::kNone, &Self::RunHello},
-      {"KNN.HISTORY", Role::kRead, &Self::RunHistory},
+      {"KNN.HISTORY", Role::kRead, &Self::RunHistory}, {"CLUSTER", Role::kRead, &Self::RunCluster},
+      {"COMMAND", Role::kRead, &Self::RunCommandList}, {"READONLY", Role::kRead, &Self::RunReadOnly},
   });
+  return kCommands;
+}
+
+const RespConnection::Command* RespConnection::FindCommand(std::string_view name) {
+  const std::span<const Command> commands = GetCommands();
+  const auto command =
+      std::ranges::find_if(commands, [&](const Command& entry) { return IsKeyword(name, entry.name); });
+  return command == commands.end() ? nullptr : &*command;
+}
+
+void RespConnection::RunCommand(std::vector<std::string>& arguments) {
   const std::string& name = arguments[0];
   if (role_ != Role::kNone) slot_.RecordAuthentication();
   if (is_refusing_commands_) {
@@ -368,9 +382,8 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
     return ReplyError(is_in_transaction_ ? "ERR the command did not run, because MULTI is not supported"
                                          : "EXECABORT nothing ran, because MULTI is not supported");
   }
-  const auto command =
-      std::ranges::find_if(kCommands, [&](const Command& entry) { return IsKeyword(name, entry.name); });
-  if (command == kCommands.end()) {
+  const Command* const command = FindCommand(name);
+  if (command == nullptr) {
     ReplyError(fmt::format("ERR unknown command '{}'", TruncateText(name)));
     // Client libraries send only arrays, so the line is a handshake such as a load balancer's PROXY header,
     // or the rest of a misframed array. The client would assign every later reply to the wrong command.
@@ -422,6 +435,7 @@ void RespConnection::RunInfo(Arguments) {
   if (!config.model.empty()) text += fmt::format("model:{}\r\n", config.model);
   if (const uint64_t cluster_id = front_end_.service.GetClusterId(); cluster_id != 0)
     text += fmt::format("cluster_id:{:016x}\r\n", cluster_id);
+  text += fmt::format("cluster_enabled:{:d}\r\n", front_end_.service.GetShardHash() == ShardHash::kCrc16);
   Reply([&](RespWriter& writer) { writer.WriteBulk(text); });
 }
 

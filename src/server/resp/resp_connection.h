@@ -138,6 +138,12 @@ class RespConnection : public net::Connection {
     return front_end_.CreateOrigin(id_, arrival_.GetArrivalTime(), GetTcpSocket());
   }
 
+  static std::span<const Command> GetCommands();
+  // Returns null for an unknown name.
+  static const Command* FindCommand(std::string_view name);
+  // Throws Error(kInvalid).
+  static void RequireArgumentCount(std::string_view command, Arguments arguments, size_t minimum,
+                                   size_t maximum);
   void RunCommand(std::vector<std::string>& arguments);
   // Replies with an error if the result is Role::kNone.
   Role CheckPassword(std::string_view password);
@@ -145,6 +151,7 @@ class RespConnection : public net::Connection {
 
   // In resp_commands.cc.
   void RunGet(Arguments arguments);
+  void StartLookup(node::LookupRequest request, LookupFormat format);
   void CompleteLookup(uint64_t number, Result<node::LookupReply>& result);
   void RunSearch(Arguments arguments);
   void RunChanges(Arguments arguments);
@@ -160,6 +167,13 @@ class RespConnection : public net::Connection {
   void RunExport(Arguments arguments);
   void ExportOffsets(const pb::PinRequest& pin, uint64_t number);
   void RunAdmin(Arguments arguments);
+
+  // In cluster_commands.cc.
+  void RunKeyGet(Arguments arguments);
+  void RunMultiGet(Arguments arguments);
+  void RunCluster(Arguments arguments);
+  void RunCommandList(Arguments arguments);
+  void RunReadOnly(Arguments arguments);
 
   // What stock clients need.
   void RunPing(Arguments arguments);

@@ -103,6 +103,11 @@ void RespWriter::WriteLookup(const node::LookupReply& reply, LookupFormat format
 }
 
 bool RespWriter::WriteLookupPart(const node::LookupReply& reply, LookupFormat format, size_t part_index) {
+  if (format.values != LookupFormat::Values::kNone) {
+    if (format.values == LookupFormat::Values::kArray && part_index == 0) BeginArray(reply.entries.size());
+    WriteValue(reply.snapshot, reply.entries[part_index]);
+    return part_index + 1 < reply.entries.size();
+  }
   if (part_index == 0) {
     BeginArray(format.with_cutoff ? 3 : 2);
     WriteInteger(static_cast<int64_t>(reply.snapshot));
@@ -126,6 +131,14 @@ bool RespWriter::WriteEntries(const node::LookupReply& reply, LookupFormat forma
   if (part_index == 0) BeginArray(reply.entries.size());
   if (part_index < reply.entries.size()) WriteEntry(reply.entries[part_index], format);
   return part_index + 1 < reply.entries.size();
+}
+
+void RespWriter::WriteValue(uint64_t snapshot, const node::LookupEntry& entry) {
+  const std::array<uint64_t, 2> header{snapshot,
+                                       entry.is_present ? entry.ids.size() / sizeof(uint64_t) : UINT64_MAX};
+  WriteHeader('$', static_cast<int64_t>(sizeof(header) + entry.ids.size() + entry.scores.size()));
+  AppendValue(output_, header);
+  output_.append(entry.ids).append(entry.scores).append("\r\n", 2);
 }
 
 void RespWriter::WriteEntry(const node::LookupEntry& entry, LookupFormat format) {

@@ -11,6 +11,8 @@
 namespace snapknn::server {
 
 struct LookupFormat {
+  enum class Values : uint8_t { kNone, kOne, kArray };
+
   // Returns an upper bound on the encoding of `packed_bytes` of IDs and scores.
   size_t EstimateEncodedBytes(size_t packed_bytes) const { return is_text ? 4 * packed_bytes : packed_bytes; }
 
@@ -20,6 +22,8 @@ struct LookupFormat {
   // In place of the entries: one presence byte per user, then all IDs and all scores, each as one blob.
   // The lengths of the present users' lists follow, unless they are all equal.
   bool is_packed = false;
+  // In place of the whole reply: the value of GET, or the values of MGET (docs/redis-cluster.md).
+  Values values = Values::kNone;
 };
 
 class RespWriter {
@@ -58,6 +62,7 @@ class RespWriter {
   // Both write part `part_index` of the entries, and return whether another part follows.
   bool WritePackedEntries(const node::LookupReply& reply, bool with_scores, size_t part_index);
   bool WriteEntries(const node::LookupReply& reply, LookupFormat format, size_t part_index);
+  void WriteValue(uint64_t snapshot, const node::LookupEntry& entry);
   void WriteEntry(const node::LookupEntry& entry, LookupFormat format);
   template <typename T>
   void WriteArray(std::string_view blob, bool is_text);
