@@ -316,6 +316,8 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   }
   reply.set_holds_share(recovery_.HoldsShare(request.member()));
   repair_.AddFullNodes(reply);
+  if (const std::optional<rpc::NodeId> node = membership_.FindSuspectedNode())
+    reply.set_suspected_node(*node);
   reply.set_monotonic_time_ns(term_.GetTime().count());
   reply.set_interval_ms(membership_.GetHeartbeatInterval() / 1ms);
   if (recovery_.IsBlockedBySegments()) reply.set_missing_data(repair_.DescribeUnavailableSegments());

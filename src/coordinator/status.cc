@@ -91,6 +91,7 @@ void StatusReporter::DescribeSnapshot(pb::ClusterStatus& status) const {
 void StatusReporter::DescribeWork(pb::ClusterStatus& status) const {
   status.set_phase(std::string(GetPhaseName(phases_.GetPhase())));
   status.set_waiting_for(DescribeWait());
+  recovery_.DescribeStandbys(status);
   if (!phases_.GetFailure().empty()) status.add_problems(phases_.GetFailure());
   status.set_last_position(state_.head.last_position());
   status.set_pending_search_count(CountPendingSearches(state_.head));

@@ -72,6 +72,7 @@ pb::CopyReport Engine::ReportCopies() {
   report.set_epoch(reported_epoch_);
   if (configured_epoch_ == report.epoch()) {
     for (const uint32_t shard : loads_.ListLoadedShards()) report.add_loaded_shards(shard);
+    if (topology_) *report.mutable_standbys() = ReportStandbys();
   }
   report.set_has_lost_state(HasLostState());
   for (const auto& [index, shard] : shards_) {
@@ -190,6 +191,10 @@ std::vector<PendingSegment> Engine::DispatchStep(StepContext& context, const pb:
       throw Error(ErrorCode::kInvalid, "the release of {} does not know this step", node_name_);
     default:
       SNAPKNN_CHECK(round_ != nullptr);
+      if (request.has_resolve())
+        digest_sender_.RecordDigests(
+            std::bind_front(&GroupMember::GetDigest, member_.get(), topology_->GetPlacement().plan().id()));
+      if (request.has_finish()) digest_sender_.SendDigests(context);
       return round_->RunStep(context, request);
   }
   return {};
@@ -204,8 +209,13 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
     id.set_epoch(request.epoch());
     round_ = std::make_unique<NodeRound>(id, published_round_, GetSharedTuning(), shards_, *member_);
   }
+  if (request.has_prepare()) co_await InstallStandbyShards(stop);
   std::vector<WriteBatchParts> write_batches;
-  if (request.has_scatter()) write_batches = co_await ReadWriteBatches(request.scatter(), stop);
+  const auto read_write_batches = [&]() -> Task<> {
+    state_lock_.AssertHeld();
+    write_batches = co_await ReadWriteBatches(request.scatter(), stop);
+  };
+  if (request.has_scatter()) co_await state_lock_.LendLock(read_write_batches());
 
   std::vector<Shard*> primaries;
   for (auto& [index, shard] : shards_) {
@@ -236,10 +246,10 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
     });
     if (stop.stop_requested()) co_return;
     const SegmentWriter writer{runtime, dependencies_.segments, request.publication().gc_generation(), stop};
-    co_await RunConcurrently(runtime, segments.empty() ? 1 : 2, [&](size_t index) {
+    co_await state_lock_.LendLock(RunConcurrently(runtime, segments.empty() ? 1 : 2, [&](size_t index) {
       return index == 0 ? outbox.DeliverMessages(runtime, dependencies_.rpc, stop, reply)
                         : writer.StoreSegments(std::move(segments), reply);
-    });
+    }));
   };
   // Sending a page uses only the shards, and installing the previous one only the inbox and the member.
   const auto install_page = [&](ParallelRunner& runner) {

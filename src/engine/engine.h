@@ -1,11 +1,13 @@
 // A node's part in the rounds: it runs the coordinator's steps and knows which rounds its shards can serve.
-// engine.cc has the steps, engine_placement.cc applies a new placement, and engine_queries.cc has the reads.
+// engine.cc has the steps, engine_placement.cc applies a new placement, engine_standby.cc prepares for the
+// loss of another node, and engine_queries.cc has the reads.
 #pragma once
 
 #include "engine/history/checkpoint_reader.h"
 #include "engine/history/shard_load_scheduler.h"
 #include "engine/rows/state_lock.h"
 #include "engine/steps/node_round.h"
+#include "engine/steps/owner_digest_sender.h"
 #include "engine/steps/write_batch_reader.h"
 
 namespace snapknn::engine {
@@ -39,6 +41,9 @@ class Engine {
   uint64_t GetMovedBytes() const { return loads_.GetReadBytes() + sent_partition_bytes_; }
   // Describes the background loads and the lost rows, for a heartbeat.
   pb::CopyReport ReportCopies();
+  // Starts the work that the loss of `node` would cause. The memory has room for that of one node, so the
+  // call is ignored while another one is suspected.
+  void SuspectNode(rpc::NodeId node);
 
   // Returns the newest publication that this node has seen. It has no snapshots before the first one.
   const pb::Publication& GetPublication() const { return publication_; }
@@ -107,6 +112,14 @@ class Engine {
   Task<> ReplaceMember() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   // Loads the copies that the rounds need, and starts the background loads of the target copies.
   Task<> LoadShards(std::stop_token stop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  // Gives `backup` those parts of `source` that a backup keeps.
+  void MoveBackupParts(Shard& source, Shard& backup) const;
+  MissingParts ListMissingStandbyShards() const;
+  // Makes standbys of the backups whose background loads have reached the committed round.
+  Task<> InstallStandbyShards(std::stop_token stop) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  pb::StandbyReport ReportStandbys() const;
+  // Runs until the suspicion or the epoch ends.
+  Task<> PrepareForPromotion();
   void InstallShard(Shard loaded) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   Task<> BuildReverseTables(std::vector<std::shared_ptr<UserShard>> users)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
@@ -133,6 +146,8 @@ class Engine {
 
   ShardLoadScheduler loads_;
   uint64_t sent_partition_bytes_ = 0;
+  rpc::NodeId suspect_ = rpc::kNoNode;
+  Duration suspicion_end_time_{};
 
   // Only the holder changes shards_, member_ and round_, or uses what they contain. It replaces them on the
   // event loop, so lookups and heartbeats can read their pointers, IDs and loss flags without the lock.
@@ -150,6 +165,7 @@ class Engine {
   std::vector<Message> received_messages_;
   std::optional<Error> receive_error_;  // It is set if a message of this epoch could not be stored.
   Inbox inbox_ ABSL_GUARDED_BY(state_lock_);
+  OwnerDigestSender digest_sender_ ABSL_GUARDED_BY(state_lock_);
 
   // A kCommit step creates these readers, and the next kStoreCheckpoints step drains them.
   std::deque<CheckpointReader> checkpoint_readers_ ABSL_GUARDED_BY(state_lock_);

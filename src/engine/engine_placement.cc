@@ -1,6 +1,7 @@
 // The methods of Engine that bring a node to the newest committed round under a new placement.
 #include "base/probe.h"
 #include "engine/engine.h"
+#include "engine/steps/backup_deltas.h"
 
 namespace snapknn::engine {
 
@@ -62,6 +63,7 @@ Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& req
   reported_epoch_ = topology_->GetEpoch();
   co_await ReclaimVersions();
 
+  digest_sender_ = OwnerDigestSender(*topology_, self_);
   pb::StepReply reply;
   co_await RunStateJob([&](ParallelRunner&) {
     for (const auto& [index, shard] : shards_)
@@ -71,7 +73,16 @@ Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& req
   co_await LoadShards(stop);
   configured_epoch_ = topology_->GetEpoch();
   co_await LoadRegionMaps(request, stop);
+  *reply.mutable_standbys() = ReportStandbys();
   co_return reply;
+}
+
+void Engine::MoveBackupParts(Shard& source, Shard& backup) const {
+  backup.is_backup = true;
+  backup.users = std::move(source.users);
+  if (!HasStandbyShards(*topology_)) return;
+  backup.items = std::move(source.items);
+  backup.exclusions = std::move(source.exclusions);
 }
 
 // Drops the copies that the placement has moved or that have lost rows, or else all of them.
@@ -83,7 +94,7 @@ void Engine::DropShards(bool drops_all) {
     if (is_intact && topology_->GetPrimary(index) == self_) continue;
     if (shard.has_checkpoint_reader) checkpoint_readers_.clear();
     Shard dropped = std::exchange(shard, {index});
-    if (is_intact && topology_->GetBackup(index) == self_) shard.users = std::move(dropped.users);
+    if (is_intact && topology_->GetBackup(index) == self_) MoveBackupParts(dropped, shard);
     users_by_shard_[index] = shard.users;
     loads_.DiscardShard(std::move(dropped));
   }
@@ -108,19 +119,34 @@ Task<> Engine::LoadShards(std::stop_token stop) {
   std::vector<std::shared_ptr<UserShard>> promoted_users;
   for (uint32_t index = 0; index < topology_->GetShardCount(); ++index) {
     const auto found = shards_.find(index);
-    const bool is_held = found != shards_.end();
     const bool is_primary = topology_->GetPrimary(index) == self_;
-    if (is_held ? is_primary && !found->second.IsPrimary()
-                : is_primary || topology_->GetBackup(index) == self_)
-      required_parts[index] = {!is_held, is_primary};
+    const bool is_backup = !is_primary && topology_->GetBackup(index) == self_;
     // Rounds edit a backup's users, so a future primary loads its own, to build their reverse table.
     if (topology_->LacksTargetCopy(self_, index))
       target_parts[index] = {true, topology_->GetTargetPrimary(index) == self_};
-    if (is_held && required_parts.contains(index) && !loads_.IsLoading(index, {true, true}))
-      promoted_users.push_back(found->second.users);
+    if (found == shards_.end()) {
+      // Before the first round, the parts are empty.
+      const bool starts_as_standby = HasStandbyShards(*topology_) && committed_round_.number() == 0;
+      if (is_primary || is_backup) required_parts[index] = {true, is_primary || starts_as_standby};
+      continue;
+    }
+    Shard& shard = found->second;
+    if (!is_primary || shard.IsPrimary()) continue;
+    const bool is_promoted = shard.IsStandby() && !loads_.HasLoaded(index, {true, true});
+    if (is_promoted) {
+      CountProbe("standby_shard_promoted");
+      shard.is_backup = false;
+    } else {
+      required_parts[index] = {false, true};
+    }
+    if (is_promoted || !loads_.IsLoading(index, {true, true})) promoted_users.push_back(shard.users);
   }
   MissingParts all_parts = required_parts;
   all_parts.insert(target_parts.begin(), target_parts.end());
+  // A standby keeps its users, so the load of a whole copy cannot serve it.
+  for (const auto& [index, parts] : ListMissingStandbyShards()) {
+    if (!loads_.IsLoading(index, {true, false})) all_parts[index] = parts;
+  }
   loads_.RetainLoads(all_parts);
   loads_.FollowRound(committed_round_.number());
 
@@ -139,6 +165,7 @@ Task<> Engine::LoadShards(std::stop_token stop) {
         loads_.LoadInBackground(index, parts);
     }
   }
+  for (const auto& [index, parts] : ListMissingStandbyShards()) loads_.LoadInBackground(index, parts);
 }
 
 void Engine::InstallShard(Shard loaded) {
@@ -146,7 +173,9 @@ void Engine::InstallShard(Shard loaded) {
   if (!loaded.users) loaded.users = std::move(shard.users);
   if (topology_->GetPrimary(loaded.index) != self_) {
     loaded.users->SetIsPrimary(false);
-    loads_.DiscardShard({loaded.index, nullptr, std::move(loaded.items), std::move(loaded.exclusions)});
+    Shard source = std::exchange(loaded, {loaded.index});
+    MoveBackupParts(source, loaded);
+    loads_.DiscardShard(std::move(source));
   }
   users_by_shard_[loaded.index] = loaded.users;
   loads_.DiscardShard(std::exchange(shard, std::move(loaded)));

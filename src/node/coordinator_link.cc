@@ -110,7 +110,8 @@ Task<std::string> CoordinatorLink::SendCall(rpc::Method method, SharedBytes requ
   const std::stop_callback on_caller_stop(options.stop, [&] { stop.request_stop(); });
   Result<std::string> reply = co_await CatchError(
       rpc_.CallBytes(coordinator_, method, std::move(request), {options.timeout, stop.get_token()}));
-  if (!reply.IsOk() && !election_failure_.empty())
+  // A refusal by the coordinator has a cause of its own.
+  if (!reply.IsOk() && reply.GetError().GetCode() != ErrorCode::kInvalid && !election_failure_.empty())
     throw Error(reply.GetError().GetCode(), "{}", election_failure_);
   co_return std::move(reply.GetValue());
 }
@@ -165,6 +166,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   const auto reply = ParseMessage<pb::HeartbeatReply>(bytes.GetValue());
   RequireModelSupport(config_, reply.publication().cluster_version());
   engine_.ObservePublication(reply.publication());
+  if (reply.has_suspected_node()) engine_.SuspectNode(reply.suspected_node());
   election_failure_.clear();
   missing_data_ = reply.missing_data();
   segments_.SetFullNodes({reply.full_nodes().begin(), reply.full_nodes().end()},
@@ -208,6 +210,8 @@ Task<bool> CoordinatorLink::RunHeartbeat() {
   if (error) missing_data_.clear();
   if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
   if (!error || error->GetCode() != ErrorCode::kUnreachable) last_reply_time_ = runtime_.GetMonotonicTime();
+  if (engine_.GetTopology() && runtime_.GetMonotonicTime() - last_reply_time_ >= failure_timeout_ / 3)
+    engine_.SuspectNode(engine_.GetTopology()->FindNode(coordinator_.name));
   if (!error || error->GetCode() == ErrorCode::kConflict) has_address_conflict_ = error.has_value();
   if (IsInHandover()) {
     if (error) co_return false;

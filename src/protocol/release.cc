@@ -11,6 +11,12 @@ const Release& GetCurrentRelease() {
          {"AdminRequest.reads", "AdminRequest.lock_switch", "AdminRequest.LockSwitch.expected_owner",
           "AdminRequest.LockSwitch.owner", "AdminRequest.switch_owner", "WriteRequest.model"})
       release.field_versions[std::string("snapknn.pb.") + field] = kClusterVersion8;
+    for (const uint8_t standby_kind : {25, 26, 27, 28})
+      release.batch_kind_versions[standby_kind] = kClusterVersion8;
+    for (const std::string message : {"Send", "Install"}) {
+      release.field_versions["snapknn.pb.StepRequest.TransferPartitions." + message + ".is_standby"] =
+          kClusterVersion8;
+    }
     return release;
   }();
   return release;

@@ -54,8 +54,9 @@ Topology::Topology(pb::Placement placement) : placement_(std::move(placement)) {
   IndexDomains();
   if (live_nodes_.empty()) return;
   plans_.push_back(&placement_.plan());
-  regions_ = CreateRegions(placement_.plan());
-  next_regions_ = CreateRegions(placement_.next_plan());
+  regions_ = CreateRegions(placement_.plan().groups());
+  next_regions_ = CreateRegions(placement_.next_plan().groups());
+  standby_regions_ = CreateRegions(placement_.standby_groups());
   AssignRelayGroups();
   if (placement_.moved_shard_count() > 0) {
     const bool is_larger = 2 * placement_.moved_shard_count() > GetShardCount();
@@ -85,9 +86,10 @@ void Topology::IndexDomains() {
   live_domain_count_ = live_domains.size();
 }
 
-std::vector<Topology::Region> Topology::CreateRegions(const pb::Plan& plan) {
+std::vector<Topology::Region> Topology::CreateRegions(
+    const google::protobuf::RepeatedPtrField<pb::Plan::Group>& groups) {
   std::vector<Region> regions;
-  for (const pb::Plan::Group& group : plan.groups()) {
+  for (const pb::Plan::Group& group : groups) {
     const uint32_t weight = GetGroupWeight(group);
     std::vector<uint32_t>& positions = shard_positions_by_weight_[weight];
     if (positions.empty()) positions = ComputeShardPositions(GetShardCount(), weight);

@@ -96,6 +96,12 @@ class Topology {
   NodeId GetOwner(uint32_t region, uint32_t shard) const {
     return GetRegion(GetPlan(shard).id(), region).FindOwner(shard);
   }
+  // Returns the node that keeps an image of that partition, and takes it over if its owner fails, or kNoNode.
+  NodeId GetStandbyOwner(uint32_t region, uint32_t shard) const {
+    return HasStandbyOwners() ? standby_regions_[region].FindOwner(shard) : kNoNode;
+  }
+  // If this holds, Placement.plan serves all shards.
+  bool HasStandbyOwners() const { return !standby_regions_.empty(); }
   // Returns the member that holds the partition (region, shard) of next_plan once the shard has moved.
   NodeId GetNextOwner(uint32_t region, uint32_t shard) const {
     return next_regions_[region].FindOwner(shard);
@@ -136,7 +142,7 @@ class Topology {
   const Region& GetRegion(uint64_t plan_id, uint32_t region) const {
     return (plan_id == placement_.plan().id() ? regions_ : next_regions_)[region];
   }
-  std::vector<Region> CreateRegions(const pb::Plan& plan);
+  std::vector<Region> CreateRegions(const google::protobuf::RepeatedPtrField<pb::Plan::Group>& groups);
   void IndexDomains();
   void AssignRelayGroups();
 
@@ -152,6 +158,7 @@ class Topology {
   std::map<uint32_t, std::vector<uint32_t>> shard_positions_by_weight_;
   std::vector<Region> regions_;
   std::vector<Region> next_regions_;
+  std::vector<Region> standby_regions_;
   std::vector<std::vector<NodeId>> relay_groups_;
   std::vector<uint32_t> relay_group_indices_;
   std::vector<uint32_t> relay_group_ranks_;

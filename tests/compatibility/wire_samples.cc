@@ -128,8 +128,10 @@ void AddBatchKinds(Samples& samples) {
   AddBatches<Exclusions>(samples, Exclusion{.position = 1, .pair_index = 2, .item_id = 3});
   AddBatches<ScoreRequests, QueryExclusions>(samples, uint64_t{1});
   AddBatches<Queries, QueryStarts, Hits, HitLimits, Balls>(samples, Neighbor{.distance = 1, .item_id = 2});
-  AddBatches<UserDelta>(samples, 'a');
-  AddBatches<ResidentItems, ResidentHotItems>(samples, index::ItemVersion::kPublished);
+  AddBatches<StandbyBalls>(samples, Neighbor{.distance = 1, .item_id = 2});
+  AddBatches<OwnerDigests>(samples, RowDigest{.row_count = 1, .checksum = 2});
+  AddBatches<UserDelta, ItemDelta>(samples, 'a');
+  AddBatches<ResidentItems, ResidentHotItems, StandbyItems>(samples, index::ItemVersion::kPublished);
   AddBatches<RescoreRequests>(samples, OldEntry{.user_id = 1, .distance = 2});
   AddBatches<DistanceChanges>(samples, 1.0);
   AddBatchRows<NewItems>(samples);

@@ -258,6 +258,18 @@ std::vector<rpc::NodeId> Membership::ListSilentNodes() const {
   return nodes;
 }
 
+std::optional<rpc::NodeId> Membership::FindSuspectedNode() {
+  const Duration now = term_.GetTime();
+  if (now < next_suspicion_time_) return suspected_node_;
+  next_suspicion_time_ = now + GetHeartbeatInterval() / 4;
+  std::vector<rpc::NodeId> nodes;
+  for (const auto& [name, record] : records_) {
+    if (now - record.last_heartbeat >= failure_timeout_ / 3 && IsLive(record.member))
+      nodes.push_back(state_.topology->FindNode(name));
+  }
+  return suspected_node_ = nodes.size() == 1 ? std::optional(nodes[0]) : std::nullopt;
+}
+
 bool Membership::HasQuorum() const {
   const std::vector<pb::Member> responsive = ListResponsiveMembers();
   if (!state_.topology) return responsive.size() >= term_.GetConfig().node_count;

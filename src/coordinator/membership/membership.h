@@ -84,6 +84,9 @@ class Membership {
   std::vector<pb::NodeStatus> ListLiveUsage() const;
   // Returns the live nodes whose heartbeats are late, but that have not timed out yet.
   std::vector<rpc::NodeId> ListSilentNodes() const;
+  // Returns the live node that has been silent for a third of the failure timeout, if there is exactly one.
+  // The result may be a quarter of a heartbeat interval old.
+  std::optional<rpc::NodeId> FindSuspectedNode();
   // Returns whether the responsive processes are a majority of the members, or enough to create the cluster.
   bool HasQuorum() const;
   // Returns whether every live node has either sent a heartbeat since `time` or timed out.
@@ -150,7 +153,9 @@ class Membership {
   std::map<std::string, NodeRecord> records_;
   std::map<rpc::NodeId, Duration> eviction_times_;
   const uint64_t failed_coordinator_incarnation_;  // Zero if the previous coordinator has resigned.
-  std::string failed_coordinator_name_;            // Cleared once its timeout has been shortened.
+  std::optional<rpc::NodeId> suspected_node_;
+  Duration next_suspicion_time_{};
+  std::string failed_coordinator_name_;  // Cleared once its timeout has been shortened.
 };
 
 }  // namespace snapknn::coordinator

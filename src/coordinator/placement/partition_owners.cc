@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/probe.h"
+#include "coordinator/placement/standby_owners.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -97,7 +98,8 @@ class OwnerBalancer {
     }
     initial_counts_ = counts_;
     // A new item may reach 1.25 sqrt(P) + 8 nodes. The log, its shard and the deltas take 5 of them, or 7
-    // with relays. A plan that never met this bound, such as one with a single region, has no limit.
+    // with relays. The standbys come on top. A plan that never met this bound, such as one with a single
+    // region, has no limit.
     const bool is_bounded = 1.25 * plan.groups_size() >= std::sqrt(GetPlannedNodeCount(plan));
     max_fan_out_ =
         is_bounded ? static_cast<size_t>(1.25 * std::sqrt(nodes_.size())) + (uses_relays_ ? 1 : 3) : SIZE_MAX;
@@ -143,6 +145,10 @@ class OwnerBalancer {
       ApplyCounts(counts_[region], shard_count_, *plan->mutable_groups(static_cast<int>(region)));
     }
     return plan;
+  }
+
+  size_t CountAllowedGuests(uint32_t region) const {
+    return (max_fan_out_ - std::min(max_fan_out_, CountFanOut(region))) / (uses_relays_ ? 2 : 1);
   }
 
   bool ExceedsLimits() const {
@@ -337,6 +343,15 @@ std::vector<NodeId> ListEligibleNodes(const pb::Placement& placement) {
   return eligible_nodes.empty() ? live_nodes : eligible_nodes;
 }
 
+std::vector<size_t> CountAllowedGuests(const pb::Placement& placement, uint32_t max_direct_node_count) {
+  const OwnerBalancer balancer(placement, placement.plan(), ListEligibleNodes(placement),
+                               max_direct_node_count);
+  std::vector<size_t> counts(placement.plan().groups_size());
+  for (uint32_t region = 0; region < counts.size(); ++region)
+    counts[region] = balancer.CountAllowedGuests(region);
+  return counts;
+}
+
 void ReplaceLostOwners(const pb::Placement& previous, pb::Placement& placement,
                        uint32_t max_direct_node_count) {
   const auto get_incarnation = [](const pb::Placement& source, NodeId node) {
@@ -361,6 +376,7 @@ void ReplaceLostOwners(const pb::Placement& previous, pb::Placement& placement,
     CountProbe("lost_owner_replaced");
     plan = *std::move(new_plan);
   };
+  PromoteStandbyOwners(previous, placement, is_lost, nodes);
   replace_owners(*placement.mutable_plan());
   if (placement.has_next_plan()) replace_owners(*placement.mutable_next_plan());
 }

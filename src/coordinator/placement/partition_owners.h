@@ -13,10 +13,13 @@ std::vector<rpc::NodeId> ListEligibleNodes(const pb::Placement& placement);
 // Returns whether `node` holds or is loading a copy of a shard or a partition.
 bool OwnsRows(const pb::Placement& placement, rpc::NodeId node);
 
-// Gives the partitions of the nodes that are down to several others, in both plans of `placement`. A process
-// that has restarted since `previous` has lost its partitions too. It keeps them only if over a quarter of
-// the live processes are new, because the others could then not hold them. Above `max_direct_node_count`
-// nodes, rows travel through relays, which add to the fan-out.
+// Returns for each region of placement.plan how many further nodes its group may take in place of one member.
+std::vector<size_t> CountAllowedGuests(const pb::Placement& placement, uint32_t max_direct_node_count);
+
+// Gives the partitions of the nodes that are down to their standby owners, or else to several others, in both
+// plans of `placement`. A process that has restarted since `previous` has lost its partitions too. It keeps
+// them only if over a quarter of the live processes are new, because the others could then not hold them.
+// Above `max_direct_node_count` nodes, rows travel through relays, which add to the fan-out.
 void ReplaceLostOwners(const pb::Placement& previous, pb::Placement& placement,
                        uint32_t max_direct_node_count);
 

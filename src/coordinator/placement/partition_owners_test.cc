@@ -9,6 +9,8 @@
 #include <set>
 
 #include "coordinator/placement/placement.h"
+#include "coordinator/placement/standby_owners.h"
+#include "protocol/release.h"
 
 namespace snapknn::coordinator::partition_owners_test {
 namespace {
@@ -21,7 +23,7 @@ constexpr uint32_t kMaxDirectNodeCount = 64;
 // new plan.
 class PlacementModel {
  public:
-  PlacementModel(uint32_t node_count, uint32_t region_count)
+  PlacementModel(uint32_t node_count, uint32_t region_count, bool has_standbys = false)
       : placement(CreatePlacement({.node_count = node_count})) {
     for (uint32_t node = 0; node < node_count; ++node) placement.add_members()->set_incarnation(1);
     const std::vector<NodeId> nodes = ListEligibleNodes(placement);
@@ -31,6 +33,24 @@ class PlacementModel {
           nodes.begin() + region * nodes.size() / region_count,
           nodes.begin() + (region + 1) * nodes.size() / region_count);
     }
+    if (has_standbys) placement.set_cluster_version(kClusterVersion8);
+    UpdateStandbyOwners();
+  }
+
+  void UpdateStandbyOwners() {
+    AssignStandbyOwners(pb::Placement(placement), placement, kMaxDirectNodeCount);
+  }
+
+  // The key is an owner and its standby owner.
+  std::map<std::pair<NodeId, NodeId>, double> GetStandbyLoads() const {
+    std::map<std::pair<NodeId, NodeId>, double> loads;
+    for (int region = 0; region < placement.standby_groups_size(); ++region) {
+      const pb::Plan::Group& group = placement.standby_groups(region);
+      const std::vector<NodeId> owners = ListOwners(placement.plan().groups(region));
+      for (size_t index = 0; const NodeId node : ListOwners(group))
+        loads[{owners.at(index++), node}] += 1.0 * group.weight() / GetShardCount();
+    }
+    return loads;
   }
 
   // Each of these returns the load that moves until the placement is stable.
@@ -125,12 +145,14 @@ class PlacementModel {
     double moved_load = 0;
     for (const auto& [node, load] : rebuilt_loads) moved_load += load;
     RebalanceOwners(placement, kMaxDirectNodeCount);
+    UpdateStandbyOwners();
     if (!placement.has_next_plan()) return moved_load;
     for (const auto& [node, load] : GetReceivedLoads(placement.plan(), placement.next_plan()))
       moved_load += load;
     *placement.mutable_plan() = placement.next_plan();
     RebalanceOwners(placement, kMaxDirectNodeCount);
     EXPECT_FALSE(placement.has_next_plan()) << "a second rebalancing moves partitions again";
+    UpdateStandbyOwners();
     return moved_load;
   }
 
@@ -142,7 +164,7 @@ struct PlanShape {
   uint32_t region_count;
 };
 
-class PartitionOwnersTest : public testing::TestWithParam<PlanShape> {
+class PartitionOwnersTest : public testing::TestWithParam<std::tuple<PlanShape, bool>> {
  protected:
   void ExpectWithinLimits() const {
     const double node_count = ListEligibleNodes(model_.placement).size();
@@ -151,7 +173,8 @@ class PartitionOwnersTest : public testing::TestWithParam<PlanShape> {
     EXPECT_LE(model_.GetSkew(), 1.13);
   }
 
-  PlacementModel model_{GetParam().node_count, GetParam().region_count};
+  const PlanShape shape_ = std::get<PlanShape>(GetParam());
+  PlacementModel model_{shape_.node_count, shape_.region_count, std::get<bool>(GetParam())};
 };
 
 TEST_P(PartitionOwnersTest, LeavesANewPlanAsItIs) {
@@ -164,16 +187,16 @@ TEST_P(PartitionOwnersTest, LeavesANewPlanAsItIs) {
 
 TEST_P(PartitionOwnersTest, SpreadsALostShareAndRestoresTheGroupsAtTheReturn) {
   EXPECT_NEAR(model_.LoseNode(1), 1, 0.02);
-  EXPECT_GE(model_.rebuilt_loads.size(), std::min(GetParam().node_count / 2, 8U));
+  EXPECT_GE(model_.rebuilt_loads.size(), std::min(shape_.node_count / 2, 8U));
   ExpectWithinLimits();
 
   EXPECT_NEAR(model_.StartNode(1), 1, 0.02);
   ExpectWithinLimits();
   const rpc::Topology topology(model_.placement);
   size_t member_count = 0;
-  for (uint32_t region = 0; region < GetParam().region_count; ++region)
+  for (uint32_t region = 0; region < shape_.region_count; ++region)
     member_count += topology.GetGroup(1, region).size();
-  EXPECT_EQ(member_count, GetParam().node_count);
+  EXPECT_EQ(member_count, shape_.node_count);
 }
 
 TEST_P(PartitionOwnersTest, MovesOneShareFromADrainedNode) {
@@ -184,13 +207,13 @@ TEST_P(PartitionOwnersTest, MovesOneShareFromADrainedNode) {
 
 TEST_P(PartitionOwnersTest, MovesOneShareToAnAddedNode) {
   EXPECT_LE(model_.AddNode(), 1.1);
-  EXPECT_GE(model_.GetLoads()[GetParam().node_count], 0.89 * model_.GetMeanLoad());
+  EXPECT_GE(model_.GetLoads()[shape_.node_count], 0.89 * model_.GetMeanLoad());
   ExpectWithinLimits();
 }
 
 TEST_P(PartitionOwnersTest, StaysWithinItsLimitsOverARandomHistory) {
   constexpr int kChangeCount = 200;
-  const int initial_count = static_cast<int>(GetParam().node_count);
+  const int initial_count = static_cast<int>(shape_.node_count);
   const int max_deviation = std::clamp(initial_count / 6, 1, 8);
   std::mt19937 random(initial_count);
   std::vector<NodeId> down_nodes;
@@ -223,23 +246,99 @@ TEST_P(PartitionOwnersTest, StaysWithinItsLimitsOverARandomHistory) {
   EXPECT_LE(total_shares / kChangeCount, 1.5);
 }
 
+const std::vector<PlanShape> kShapes{{4, 1},  {4, 2},   {4, 4},   {12, 3},   {12, 6},    {12, 12},
+                                     {38, 6}, {38, 19}, {38, 38}, {384, 20}, {384, 170}, {384, 384}};
+
+std::string FormatShape(const testing::TestParamInfo<std::tuple<PlanShape, bool>>& info) {
+  const auto [shape, has_standbys] = info.param;
+  return std::to_string(shape.node_count) + "Nodes" + std::to_string(shape.region_count) + "Regions" +
+         (has_standbys ? "WithStandbys" : "");
+}
+
 INSTANTIATE_TEST_SUITE_P(Shapes, PartitionOwnersTest,
-                         testing::ValuesIn<std::vector<PlanShape>>({{4, 1},
-                                                                    {4, 2},
-                                                                    {4, 4},
-                                                                    {12, 3},
-                                                                    {12, 6},
-                                                                    {12, 12},
-                                                                    {38, 6},
-                                                                    {38, 19},
-                                                                    {38, 38},
-                                                                    {384, 20},
-                                                                    {384, 170},
-                                                                    {384, 384}}),
-                         [](const testing::TestParamInfo<PlanShape>& shape) {
-                           return std::to_string(shape.param.node_count) + "Nodes" +
-                                  std::to_string(shape.param.region_count) + "Regions";
-                         });
+                         testing::Combine(testing::ValuesIn(kShapes), testing::Bool()), FormatShape);
+
+class StandbyOwnersTest : public PartitionOwnersTest {
+ protected:
+  // Returns the largest standby load of a node over the mean.
+  double CheckStandbyOwners() const {
+    std::map<NodeId, double> loads;
+    for (const auto& [nodes, load] : model_.GetStandbyLoads()) {
+      const auto [owner, standby_owner] = nodes;
+      EXPECT_NE(standby_owner, owner);
+      EXPECT_TRUE(IsEligible(model_.placement.members().at(static_cast<int>(standby_owner))));
+      loads[standby_owner] += load;
+    }
+    return std::ranges::max(loads | std::views::values) / model_.GetMeanLoad();
+  }
+};
+
+TEST_P(StandbyOwnersTest, SpreadsTheStandbysEvenlyAndKeepsThem) {
+  EXPECT_LE(CheckStandbyOwners(), 1.25);
+  const std::string before = model_.placement.SerializeAsString();
+  model_.UpdateStandbyOwners();
+  EXPECT_EQ(model_.placement.SerializeAsString(), before);
+}
+
+TEST_P(StandbyOwnersTest, PromotesExactlyTheStandbyOwners) {
+  const rpc::Topology before(model_.placement);
+  model_.placement.mutable_members(1)->clear_incarnation();
+  ReplaceLostOwners(before.GetPlacement(), model_.placement, kMaxDirectNodeCount);
+  model_.UpdateStandbyOwners();
+  const rpc::Topology after(model_.placement);
+  size_t needless_change_count = 0;
+  size_t lost_count = 0;
+  for (uint32_t region = 0; region < shape_.region_count; ++region) {
+    for (uint32_t shard = 0; shard < before.GetShardCount(); ++shard) {
+      const NodeId owner = before.GetOwner(region, shard);
+      const NodeId standby_owner = before.GetStandbyOwner(region, shard);
+      ASSERT_EQ(after.GetOwner(region, shard), owner == 1 ? standby_owner : owner);
+      const bool is_lost = owner == 1 || standby_owner == 1;
+      lost_count += is_lost;
+      needless_change_count += !is_lost && after.GetStandbyOwner(region, shard) != standby_owner;
+    }
+  }
+  // The promoted guests use up the fan-out of their group, and so replace its other standby owners.
+  EXPECT_LE(needless_change_count, 2 * lost_count);
+  CheckStandbyOwners();
+}
+
+TEST_P(StandbyOwnersTest, StaysEvenThroughARollingRestart) {
+  for (NodeId node = 0; node < std::min(shape_.node_count, 12U); ++node) {
+    model_.LoseNode(node);
+    model_.StartNode(node);
+    EXPECT_LE(CheckStandbyOwners(), 1.4);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, StandbyOwnersTest,
+                         testing::Combine(testing::ValuesIn(kShapes), testing::Values(true)), FormatShape);
+
+TEST(StandbyOwnersChangeTest, UsesOtherDomainsIfTheyCanTakeOver) {
+  const auto count_local_standbys = [](std::string_view domains) {
+    PlacementModel model(domains.size(), 2, /*has_standbys=*/true);
+    for (int node = 0; const char domain : domains)
+      model.placement.mutable_members(node++)->set_failure_domain({domain});
+    model.UpdateStandbyOwners();
+    return std::ranges::count_if(model.GetStandbyLoads() | std::views::keys, [&](auto nodes) {
+      return domains.at(nodes.first) == domains.at(nodes.second);
+    });
+  };
+  EXPECT_EQ(count_local_standbys("aabbcc"), 0);
+  EXPECT_EQ(count_local_standbys("aaabbc"), 0);
+  EXPECT_GT(count_local_standbys("aaaabc"), 0);
+  EXPECT_GT(count_local_standbys("aaabbb"), 0);
+}
+
+TEST(StandbyOwnersChangeTest, AssignsNoneOnOneNodeBeforeVersion8OrDuringAReplan) {
+  EXPECT_EQ(rpc::Topology(PlacementModel(1, 1, true).placement).GetStandbyOwner(0, 0), rpc::kNoNode);
+  EXPECT_FALSE(rpc::Topology(PlacementModel(4, 2).placement).HasStandbyOwners());
+  PlacementModel model(4, 2, true);
+  *model.placement.mutable_next_plan() = PlacementModel(4, 4).placement.plan();
+  model.placement.mutable_next_plan()->set_id(2);
+  model.UpdateStandbyOwners();
+  EXPECT_FALSE(rpc::Topology(model.placement).HasStandbyOwners());
+}
 
 TEST(PartitionOwnersChangeTest, NeedsNewRegionsForTwiceOrHalfTheNodes) {
   PlacementModel growing(12, 3);

@@ -20,7 +20,8 @@ PartitionTransfer::PartitionTransfer(std::shared_ptr<const rpc::Topology> topolo
   }
   for (auto& [shard, shard_partitions] : partitions_) {
     std::ranges::sort(*shard_partitions.mutable_regions());
-    // An epoch starts at most one rebuild and one move.
+    // An epoch starts at most one rebuild and one move. Its transfers to standby owners follow the last page
+    // of both, and of each other.
     shard_partitions.set_transfer_id(2 * topology_->GetEpoch() + (options_.is_move ? 1 : 0));
   }
   loads_.resize(topology_->GetPlacement().members_size());
@@ -28,6 +29,7 @@ PartitionTransfer::PartitionTransfer(std::shared_ptr<const rpc::Topology> topolo
 }
 
 rpc::NodeId PartitionTransfer::GetDestination(uint32_t region, uint32_t shard) const {
+  if (options_.is_standby) return topology_->GetStandbyOwner(region, shard);
   return options_.is_move ? topology_->GetIncomingOwner(region, shard) : topology_->GetOwner(region, shard);
 }
 
@@ -97,7 +99,7 @@ std::map<rpc::NodeId, pb::StepRequest> PartitionTransfer::CreateStep(bool sends_
   constexpr double kMaxRunRowCount = 256;
   pb::StepRequest::TransferPartitions transfer;
   if (install_) *transfer.mutable_install() = *std::exchange(install_, std::nullopt);
-  if (!options_.is_move && !HasUnsentPages()) {
+  if (!options_.is_move && !options_.is_standby && !HasUnsentPages()) {
     transfer.mutable_install()->set_completes_rebuild(true);
     *transfer.mutable_install()->mutable_hot_item_digest() = hot_item_digest_;
   }
@@ -112,6 +114,7 @@ std::map<rpc::NodeId, pb::StepRequest> PartitionTransfer::CreateStep(bool sends_
 
   pb::StepRequest::TransferPartitions::Send send;
   send.set_is_move(options_.is_move);
+  send.set_is_standby(options_.is_standby);
   send.set_page_tag(++page_count_ % 2);
   send.set_width(ChoosePageWidth());
   send.set_run_row_count(std::clamp(options_.page_row_count / options_.min_run_count, 1.0, kMaxRunRowCount));
@@ -125,6 +128,7 @@ std::map<rpc::NodeId, pb::StepRequest> PartitionTransfer::CreateStep(bool sends_
   sent_width_ += send.width();
   install_.emplace();
   install_->set_is_move(options_.is_move);
+  install_->set_is_standby(options_.is_standby);
   install_->set_page_tag(send.page_tag());
   install_->set_upcoming_ratio(
       static_cast<double>(kPagePositionCount - std::min(kPagePositionCount, sent_width_)) / send.width());

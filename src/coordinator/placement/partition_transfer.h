@@ -23,6 +23,7 @@ class PartitionTransfer {
     double shard_row_count = 0;  // The items and users of a shard.
     double hot_item_count = 0;
     double min_run_count = Tuning().min_page_run_count;
+    bool is_standby = false;  // The partitions go to their standby owners. It excludes is_move.
   };
 
   PartitionTransfer(std::shared_ptr<const rpc::Topology> topology, PartitionsByShard partitions,

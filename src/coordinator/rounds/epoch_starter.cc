@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "coordinator/placement/partition_owners.h"
 #include "coordinator/placement/placement.h"
+#include "coordinator/placement/standby_owners.h"
 
 namespace snapknn::coordinator {
 
@@ -60,6 +61,8 @@ void EpochStarter::RecordCopies(const pb::Member& process, const pb::CopyReport&
   const rpc::Topology& topology = *state_.topology;
   if (!membership_.IsLive(process) || report.epoch() != topology.GetEpoch()) return;
   shard_moves_.RecordReport(topology, topology.FindNode(process.name()), report, term_.GetTime());
+  if (report.has_standbys())
+    mover_.GetStandbys().RecordReport(topology.FindNode(process.name()), report.standbys());
   if (report.is_scratch_file_faulty())
     membership_.QuarantineNodes({process.name()},
                                 CreateFault("its disk keeps losing rows of its scratch file"));
@@ -276,6 +279,8 @@ void EpochStarter::BuildPlacement(Transaction& transaction) {
     RebalanceOwners(placement, term_.GetTuning().max_direct_node_count);
     replanner_.ChooseMovingShards(placement);
   }
+  AssignStandbyOwners(is_new ? pb::Placement::default_instance() : state_.topology->GetPlacement(), placement,
+                      term_.GetTuning().max_direct_node_count);
   membership_.ProposePlacement(placement);
   transaction.PutRow(state_.placement, 0, std::move(placement));
   transaction.RunAfterAllChanges([this] {

@@ -62,6 +62,7 @@ class EpochStarter {
   // Counts the shards that await a backup, or one in another failure domain. A new one counts only once its
   // node has switched it in.
   size_t CountMissingBackups() const;
+  void DescribeStandbys(pb::ClusterStatus& status) const { mover_.GetStandbys().DescribeStandbys(status); }
 
   // Returns whether live nodes are known to hold every segment that the next rounds need. Until then a new
   // write might never be published. A segment whose shard is in memory is not needed.

@@ -52,6 +52,7 @@ void PartitionMover::LogTransfer(std::string_view verb, const PartitionTransfer&
 Task<> PartitionMover::StartEpoch(const StepResult& configuration) {
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   std::optional<PartitionTransfer> previous_move = std::exchange(move_, std::nullopt);
+  standbys_.StartEpoch(configuration);
   PartitionsByShard missing;
   PartitionsByShard incoming;
   PartitionTransfer::Options options = CreateOptions(/*is_move=*/false);
@@ -105,6 +106,12 @@ Task<> PartitionMover::DropOrMovePage() {
     stale_nodes_ = ListStaleNodes(co_await steps_.RunStep(std::move(request), stale_nodes_));
     if (!stale_nodes_.empty()) CountProbe("paged_drop");
     co_return;
+  }
+  if (IsMoveComplete()) {
+    phases_.SetPhase(Phase::kReplan, "standby copies to be built");
+    PartitionTransfer::Options options = CreateOptions(/*is_move=*/true);
+    options.is_move = false;
+    co_return co_await standbys_.RunStep(std::move(options));
   }
   phases_.SetPhase(Phase::kReplan, "partitions to move");
   PartitionTransfer move = *std::exchange(move_, std::nullopt);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "coordinator/placement/partition_transfer.h"
+#include "coordinator/rounds/standby_filler.h"
 #include "coordinator/state/phase.h"
 #include "coordinator/state/step_caller.h"
 
@@ -11,14 +12,16 @@ namespace snapknn::coordinator {
 class PartitionMover {
  public:
   PartitionMover(Term& term, const ClusterState& state, PhaseTracker& phases, StepCaller& steps)
-      : term_(term), state_(state), phases_(phases), steps_(steps) {}
+      : term_(term), state_(state), phases_(phases), steps_(steps), standbys_(term, state, steps) {}
 
   // Builds the partitions that their owners lack according to the epoch's `configuration`.
   Task<> StartEpoch(const StepResult& configuration);
 
   // Returns whether the members of the current epoch hold all partitions of the moving shards.
   bool IsMoveComplete() const { return IsMoveCurrent() && !move_->HasUnsentPages(); }
-  bool HasWork() const { return !stale_nodes_.empty() || !IsMoveComplete(); }
+  bool HasWork() const { return !stale_nodes_.empty() || !IsMoveComplete() || standbys_.HasWork(); }
+  StandbyFiller& GetStandbys() { return standbys_; }
+  const StandbyFiller& GetStandbys() const { return standbys_; }
   // Runs at least one page, and continues for a quarter of the time since the previous call or the start of
   // the epoch. No round may run meanwhile.
   Task<> RunStep();
@@ -26,7 +29,8 @@ class PartitionMover {
  private:
   bool IsMoveCurrent() const { return move_ && move_epoch_ == state_.topology->GetEpoch(); }
   PartitionTransfer::Options CreateOptions(bool is_move) const;
-  // Drops one page of the rows that have moved away, or else moves one page.
+  // Drops one page of the rows that have moved away, or else moves one page, or else sends one to the standby
+  // owners.
   Task<> DropOrMovePage();
   Task<> RunTransferStep(PartitionTransfer& transfer, bool sends_page);
   void LogTransfer(std::string_view verb, const PartitionTransfer& transfer, Duration start_time) const;
@@ -35,6 +39,7 @@ class PartitionMover {
   const ClusterState& state_;
   PhaseTracker& phases_;
   StepCaller& steps_;
+  StandbyFiller standbys_;
   std::vector<rpc::NodeId> stale_nodes_;
   std::optional<PartitionTransfer> move_;  // It is empty after a failed page.
   uint64_t move_epoch_ = 0;

@@ -36,7 +36,7 @@ ShardLoadScheduler::ShardLoadScheduler(Runtime& runtime, segments::SegmentClient
       changed_(runtime) {}
 
 void ShardLoadScheduler::DiscardShard(Shard shard) {
-  if (!shard.users && !shard.IsPrimary()) return;
+  if (!shard.users && !shard.HasPrimaryState()) return;
   runtime_.StartJob(
       Pool::kBackground, [shard = std::make_shared<Shard>(std::move(shard))] { *shard = {}; }, [] {});
 }
@@ -170,6 +170,19 @@ void ShardLoadScheduler::LoadInBackground(uint32_t shard, ShardParts parts) {
   SpawnTask(runtime_, [this, load] { return RunBackgroundLoad(load); });
 }
 
+bool ShardLoadScheduler::HasLoaded(uint32_t shard, ShardParts parts) const {
+  return IsLoading(shard, parts) && loads_.at(shard)->is_loaded;
+}
+
+MissingParts ShardLoadScheduler::ListCurrentStandbys() const {
+  MissingParts parts;
+  for (const auto& [shard, load] : loads_) {
+    if (!load->parts.has_users && !load->is_in_pass && load->HasReachedRound(committed_round_))
+      parts[shard] = load->parts;
+  }
+  return parts;
+}
+
 void ShardLoadScheduler::FollowRound(uint64_t round) {
   committed_round_ = round;
   changed_.NotifyAll();
@@ -200,7 +213,9 @@ Task<> ShardLoadScheduler::RunBackgroundLoad(std::shared_ptr<Load> load) {
     if (!is_bulk_load) CountProbe("shard_load_caught_up");
     const Duration start_time = runtime_.GetMonotonicTime();
     bulk_load_count_ += is_bulk_load;
+    load->is_in_pass = true;
     const std::optional<Error> error = co_await CatchError(run_pass());
+    load->is_in_pass = false;
     bulk_load_count_ -= is_bulk_load;
     if (is_bulk_load) changed_.NotifyAll();
     if (error && !stop.stop_requested()) {
@@ -227,7 +242,8 @@ Task<> ShardLoadScheduler::RunBackgroundLoad(std::shared_ptr<Load> load) {
 std::vector<uint32_t> ShardLoadScheduler::ListLoadedShards() const {
   std::vector<uint32_t> shards;
   for (const auto& [shard, load] : loads_) {
-    if (load->is_loaded || load->replacement_count >= kMaxReplacementCount) shards.push_back(shard);
+    if (load->parts.has_users && (load->is_loaded || load->replacement_count >= kMaxReplacementCount))
+      shards.push_back(shard);
   }
   return shards;
 }

@@ -43,10 +43,14 @@ class ShardLoadScheduler {
   bool IsLoading(uint32_t shard, ShardParts parts) const {
     return loads_.contains(shard) && loads_.at(shard)->parts.Includes(parts);
   }
+  // Returns whether such a load has little left to apply.
+  bool HasLoaded(uint32_t shard, ShardParts parts) const;
+  // Returns the loads of only the primary state that LoadInForeground can finish without any wait.
+  MissingParts ListCurrentStandbys() const;
   // Makes the background loads catch up with a committed round.
   void FollowRound(uint64_t round);
-  // Returns the shards whose background loads have so little left to apply that an epoch may wait for it, or
-  // that only an epoch can finish.
+  // Returns the shards whose background loads of users have so little left to apply that an epoch may wait
+  // for it, or that only an epoch can finish.
   std::vector<uint32_t> ListLoadedShards() const;
 
   uint64_t GetReadBytes() const { return read_byte_count_; }
@@ -68,6 +72,7 @@ class ShardLoadScheduler {
     bool is_loaded = false;  // See ListLoadedShards.
     bool has_reverse_table = false;
     bool is_running = false;
+    bool is_in_pass = false;  // The background task is changing the copy or its manifest.
     // The first segment of the newest attempt, and how often an attempt has found that of the previous one
     // replaced.
     std::string first_segment_id = {};

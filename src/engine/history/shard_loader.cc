@@ -20,7 +20,7 @@ Task<> ReadSections(const ShardLoader& loader, const Shard& shard, std::span<Loa
       return loader.client.ReadSegment(delta.entry->location(), section, loader.stop, loader.priority);
     };
     if (task % 2 == 0 && shard.users) delta.user_section = co_await read_section(GetUserSection(shard.index));
-    if (task % 2 == 1 && shard.IsPrimary())
+    if (task % 2 == 1 && shard.HasPrimaryState())
       delta.primary_section = co_await read_section(GetPrimarySection(shard.index));
   });
 }
@@ -67,7 +67,7 @@ Task<> ShardLoader::LoadShard(const pb::RecoveryManifest& manifest, Shard& shard
       co_await CatchError(ReadDeltas(manifest, shard, [&](std::span<LoadedDelta> batch) -> Task<> {
         job_error = co_await CatchError(RunJob(runtime, pool, [&] {
           runner.RunTasks(2, [&](size_t task) {
-            if (task == 0 && shard.IsPrimary()) ApplyPrimarySections(*this, batch, shard, runner);
+            if (task == 0 && shard.HasPrimaryState()) ApplyPrimarySections(*this, batch, shard, runner);
             if (task == 1 && shard.users) ApplyUserSections(*this, batch, *shard.users);
           });
         }));

@@ -2,6 +2,7 @@
 // rows with the attribute of another kind.
 #pragma once
 
+#include "engine/rows/row_digest.h"
 #include "index/versioned_item_index.h"
 
 namespace snapknn::engine {
@@ -86,7 +87,15 @@ using DistanceChanges = BatchType<21, double>;
 using ItemRelabels = BatchType<22, Position, DeliveryCounter::kItems>;
 using FilterWrites = BatchType<23, Position>;
 
-constexpr size_t kBatchKindCount = 25;
+// A shard's backup also gets the deltas of its items and exclusions, in the form of UserDelta.
+using ItemDelta = BatchType<25, char>;
+// A standby owner gets the rows that an incoming owner would get.
+using StandbyItems = BatchType<26, index::ItemVersion, DeliveryCounter::kItems>;
+using StandbyBalls = BatchType<27, Neighbor>;
+// An owner sends it the digests of its partitions of one region. The ID of a row is the shard.
+using OwnerDigests = BatchType<28, RowDigest>;
+
+constexpr size_t kBatchKindCount = 29;
 
 // The volume of these kinds follows a round's hits, which its input does not bound, or all nodes may send
 // them to the same few. Their messages are therefore spillable, and their receivers read them in pages. One
@@ -94,6 +103,7 @@ constexpr size_t kBatchKindCount = 25;
 constexpr uint64_t kSpillableKinds =
     1 << Hits::kKind | 1 << HitLimits::kKind | 1 << Balls::kKind | 1 << UserDelta::kKind |
     1 << Queries::kKind | 1 << QueryExclusions::kKind | 1 << ScoreRequests::kKind |
-    1 << RescoreRequests::kKind | 1 << UserWrites::kKind | 1 << FilterWrites::kKind;
+    1 << RescoreRequests::kKind | 1 << UserWrites::kKind | 1 << FilterWrites::kKind | 1 << ItemDelta::kKind |
+    1 << StandbyItems::kKind | 1 << StandbyBalls::kKind;
 
 }  // namespace snapknn::engine

@@ -32,6 +32,28 @@ class ABSL_LOCKABLE StateLock {
     if (error) throw Error(*error);
   }
 
+  // The holder calls this for a `wait` that uses no shard. RunBesideWaits may run meanwhile.
+  Task<> LendLock(Task<> wait) {
+    is_lent_ = true;
+    released_.NotifyAll();
+    const std::optional<Error> error = co_await CatchError(std::move(wait));
+    is_lent_ = false;
+    co_await released_.WaitUntil([&] { return !is_borrowed_; });
+    if (error) throw Error(*error);
+  }
+  // Is like RunExclusively with kBackground, but also runs while the lock is lent. One task at a time may
+  // call it.
+  Task<> RunBesideWaits(std::function<Task<>()> action) {
+    co_await released_.WaitUntil(
+        [&] { return is_lent_ || (!is_held_ && step_tickets_.empty() && background_tickets_.empty()); });
+    if (!is_lent_) co_return co_await RunExclusively(Priority::kBackground, std::move(action));
+    is_borrowed_ = true;
+    const std::optional<Error> error = co_await CatchError(action());
+    is_borrowed_ = false;
+    released_.NotifyAll();
+    if (error) throw Error(*error);
+  }
+
   // The compiler's lock analysis cannot follow a lambda, so an action of the holder starts with this check.
   // The holder's jobs may call it too.
   void AssertHeld() const ABSL_ASSERT_EXCLUSIVE_LOCK() { SNAPKNN_CHECK(is_held_); }
@@ -39,6 +61,8 @@ class ABSL_LOCKABLE StateLock {
  private:
   Signal released_;
   bool is_held_ = false;
+  bool is_lent_ = false;
+  bool is_borrowed_ = false;
   uint64_t next_ticket_ = 0;
   std::deque<uint64_t> step_tickets_;
   std::deque<uint64_t> background_tickets_;

@@ -4,7 +4,7 @@ namespace snapknn::engine {
 
 bool Shard::HasLostRows() const {
   return (users && users->HasLostRows()) ||
-         (IsPrimary() && (items->HasLostRows() || exclusions->HasLostRows()));
+         (HasPrimaryState() && (items->HasLostRows() || exclusions->HasLostRows()));
 }
 
 void Shard::CreateUsers(row_store::RowCache& cache, const ClusterConfig& config, uint64_t oldest_round) {
@@ -42,7 +42,7 @@ size_t Shard::CountSearchableSlots(std::span<const Slot> slots, size_t limit) co
 
 void Shard::MarkPublished() {
   if (users) users->MarkPublished();
-  if (!IsPrimary()) return;
+  if (!HasPrimaryState()) return;
   items->MarkPublished();
   exclusions->MarkPublished();
 }
@@ -50,7 +50,7 @@ void Shard::MarkPublished() {
 void Shard::ReclaimVersions(uint64_t oldest_round) {
   if (has_checkpoint_reader) return;
   if (users) users->ReclaimVersions(oldest_round);
-  if (!IsPrimary()) return;
+  if (!HasPrimaryState()) return;
   items->ReclaimVersions();
   exclusions->ReclaimVersions();
 }

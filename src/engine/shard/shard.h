@@ -11,9 +11,12 @@
 
 namespace snapknn::engine {
 
-// A backup has only the users.
+// A backup has the users. Once it is a *standby*, it also has the primary state: the items and the
+// exclusions.
 struct Shard {
-  bool IsPrimary() const { return items != nullptr; }
+  bool HasPrimaryState() const { return items != nullptr; }
+  bool IsPrimary() const { return HasPrimaryState() && !is_backup; }
+  bool IsStandby() const { return HasPrimaryState() && is_backup; }
   // Returns whether the scratch file has failed for this copy, which must then be dropped. Thread-safe.
   bool HasLostRows() const;
 
@@ -56,6 +59,7 @@ struct Shard {
   PageCursor page_cursor;
   ChangeEncoder change_encoder;
   bool has_checkpoint_reader = false;
+  bool is_backup = false;
 };
 
 }  // namespace snapknn::engine

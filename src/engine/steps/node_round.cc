@@ -1,6 +1,7 @@
 #include "engine/steps/node_round.h"
 
 #include "base/probe.h"
+#include "engine/steps/backup_deltas.h"
 #include "engine/steps/entry_budget.h"
 #include "engine/steps/hot_items.h"
 #include "engine/steps/hot_label_budget.h"
@@ -39,15 +40,9 @@ ShardDeltas FinishShard(StepContext& context, Shard& shard, ShardChanges& shard_
                         size_t delta_bytes) {
   UserShard::Changes changes = shard.users->TakeChanges();
   sample.RecordChanges(shard, changes);
-  shard_changes.ball_region_masks = SendPartitionChanges(context, shard, shard_changes.items, changes);
+  shard_changes.ball_region_masks =
+      SendPartitionChanges(context, shard, shard_changes.items, shard_changes.item_region_masks, changes);
   shard_changes.new_ball_slots = std::move(changes.new_ball_slots);
-  const rpc::NodeId backup = context.topology.GetBackup(shard.index);
-  if (backup != context.topology.GetPrimary(shard.index)) {
-    for (uint64_t index = 0; index < changes.deltas.size(); ++index) {
-      context.outbox.SendRowsDirectly<UserDelta>({{&index, 1}, {}, *changes.deltas[index].ReadBytes()},
-                                                 backup, {.shard = static_cast<uint16_t>(shard.index)});
-    }
-  }
   const ItemChanges& item_changes = shard_changes.items;
   ShardDeltas deltas{std::move(changes.deltas), item_changes.EncodeDeltas(delta_bytes),
                      item_changes.inserted.GetSize()};
@@ -56,27 +51,8 @@ ShardDeltas FinishShard(StepContext& context, Shard& shard, ShardChanges& shard_
     if (index == deltas.primary_deltas.size()) deltas.primary_deltas.emplace_back();
     deltas.primary_deltas[index++] += delta;
   }
+  SendBackupDeltas(context, shard.index, deltas);
   return deltas;
-}
-
-// The deltas of a shard may arrive out of order, so one may have to wait for a later page.
-void ApplyBackupDeltas(StepContext& context, Shards& shards) {
-  struct DeltaQueue {
-    uint64_t next_index = 0;
-    std::map<uint64_t, RowBatch<char>> deltas;
-  };
-  std::map<uint32_t, DeltaQueue> queues;
-  for (auto& page : context.inbox.TakePages<UserDelta>(context.buffers.GetPageBytes())) {
-    for (const RowBatch<char>& delta : page.TakeBatches())
-      queues[delta.target.shard].deltas.emplace(delta.ids[0], delta);
-    VisitShards(shards, context.runner, [&](const Shard& shard) {
-      const auto queue = queues.find(shard.index);
-      if (queue == queues.end()) return;
-      for (auto& [next_index, deltas] = queue->second; const auto delta = deltas.extract(next_index);
-           ++next_index)
-        shard.users->ApplyDelta(ViewBytes(delta.mapped().attributes));
-    });
-  }
 }
 
 }  // namespace
@@ -208,11 +184,16 @@ std::vector<PendingSegment> NodeRound::FinishRound(StepContext& context,
 }
 
 void NodeRound::PrepareRound(StepContext& context) {
-  ApplyBackupDeltas(context, shards_);
+  ApplyUserDeltas(context, shards_);
+  standby_item_changes_ = StageItemDeltas(context, shards_);
   const size_t page_bytes = context.buffers.GetPageBytes();
   partition_changes_ = {context.inbox.TakeRows<RemovedBalls>().ids,
                         context.inbox.TakePages<Balls>(page_bytes),
                         context.inbox.TakePages<ResidentItems>(page_bytes)};
+  // Only the images use these rows.
+  context.inbox.TakePages<StandbyItems>(page_bytes);
+  context.inbox.TakePages<StandbyBalls>(page_bytes);
+  context.inbox.TakePages<OwnerDigests>(page_bytes);
   const uint64_t ball_count = member_.CountBallsAfter(partition_changes_);
   context.reply.mutable_counters()->mutable_record()->set_ball_copy_count(ball_count);
   context.reply.mutable_counters()->mutable_record()->set_label_memory_bytes(index::Tag::GetTotalBytes() +
@@ -227,8 +208,11 @@ void NodeRound::CommitRound(ParallelRunner& runner) {
       shard.item_regions.ReplaceRows(changes.plan_id, shard.items->ApplyChanges(changes.items),
                                      changes.item_region_masks);
       shard.ball_regions.ReplaceRows(changes.plan_id, changes.new_ball_slots, changes.ball_region_masks);
-      shard.exclusions->CommitRound();
+    } else if (const auto found = standby_item_changes_.find(shard.index);
+               found != standby_item_changes_.end()) {
+      for (ItemChanges& changes : found->second) shard.items->ApplyChanges(std::exchange(changes, {}));
     }
+    if (shard.HasPrimaryState()) shard.exclusions->CommitRound();
     if (!publishes_) return;
     shard.change_encoder = shard.IsPrimary() ? change_encoders_.at(shard.index) : ChangeEncoder();
     shard.MarkPublished();
@@ -238,7 +222,7 @@ void NodeRound::CommitRound(ParallelRunner& runner) {
 
 void NodeRound::AbortRound(ParallelRunner& runner) {
   VisitShards(shards_, runner, [&](const Shard& shard) {
-    if (shard.IsPrimary()) shard.exclusions->AbortRound();
+    if (shard.HasPrimaryState()) shard.exclusions->AbortRound();
     shard.users->AbortRound(id_.number());
   });
   RunUnlessLost(member_, [&] { member_.AbortRound(); });

@@ -53,6 +53,7 @@ class NodeRound {
   ItemRows new_hot_items_;
   SearchBatch searches_;
   PartitionChanges partition_changes_;
+  std::map<uint32_t, std::vector<ItemChanges>> standby_item_changes_;  // The key is a standby shard.
   std::map<uint32_t, ChangeEncoder> change_encoders_;  // By primary shard, if the round publishes.
   bool removes_hot_items_ = false;
   bool ends_at_cutoff_ = false;

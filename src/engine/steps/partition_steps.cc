@@ -15,29 +15,33 @@ size_t CountPlainRows(const Rows<Attribute>& rows) {
   return rows.GetSize() + tag_bytes / (sizeof(uint64_t) + rows.GetVector(0).size_bytes());
 }
 
+enum class OwnerRole : uint8_t { kCurrent, kIncoming, kStandby };
+
 // Sends rows of one shard to the partitions of one plan. The methods are thread-safe.
 class PartitionSender {
  public:
-  // With `is_move`, the rows go to the members that the partitions are moving to. No region is selected yet.
-  PartitionSender(StepContext& context, const Shard& shard, bool is_move, uint16_t page_tag = 0)
+  // The rows go to the owners that have `role`. No region is selected yet.
+  PartitionSender(StepContext& context, const Shard& shard, OwnerRole role, uint16_t page_tag = 0)
       : context_(context),
         shard_(shard),
-        is_move_(is_move),
+        role_(role),
         page_tag_(page_tag),
-        plan_id_(
-            (is_move ? context.topology.GetPlacement().next_plan() : context.topology.GetPlan(shard.index))
-                .id()),
+        plan_id_((role == OwnerRole::kIncoming ? context.topology.GetPlacement().next_plan()
+                                               : context.topology.GetPlan(shard.index))
+                     .id()),
         region_map_(context.region_maps.at(plan_id_)) {}
 
   uint64_t GetPlanId() const { return plan_id_; }
   uint32_t GetRegionMask() const { return region_mask_; }
   const std::map<uint32_t, rpc::NodeId>& GetOwners() const { return owners_; }
 
-  // These two methods select the regions that get rows. They ignore a partition that does not move.
+  // These two methods select the regions that get rows. They ignore a partition that has no such owner.
   void AddRegion(uint32_t region) {
     const rpc::Topology& topology = context_.topology;
-    const rpc::NodeId owner =
-        is_move_ ? topology.GetIncomingOwner(region, shard_.index) : topology.GetOwner(region, shard_.index);
+    const rpc::NodeId owner = role_ == OwnerRole::kCurrent ? topology.GetOwner(region, shard_.index)
+                              : role_ == OwnerRole::kIncoming
+                                  ? topology.GetIncomingOwner(region, shard_.index)
+                                  : topology.GetStandbyOwner(region, shard_.index);
     if (owner == rpc::kNoNode) return;
     owners_.emplace(region, owner);
     region_mask_ |= RegionHints::GetMask(region);
@@ -46,13 +50,18 @@ class PartitionSender {
     for (uint32_t region = 0; region < region_map_.GetRegionCount(); ++region) AddRegion(region);
   }
 
-  // Returns the mask of the regions that each ball crosses.
-  std::vector<uint32_t> SendBalls(std::span<const Slot> slots, PageMeter* meter = nullptr) const {
+  // Returns the mask of the regions that each ball crosses. `standby_sender` sends the same balls, which are
+  // then read and located only once.
+  std::vector<uint32_t> SendBalls(std::span<const Slot> slots, PageMeter* meter = nullptr,
+                                  const PartitionSender* standby_sender = nullptr) const {
     std::vector<uint32_t> masks(slots.size());
     VisitChunks(context_.runner, slots, [&](std::span<const Slot> chunk, size_t first) {
       const BallRows balls = shard_.ReadBalls(chunk);
       const auto rows_by_region = region_map_.FindCrossingBalls(ViewBalls(balls), context_.runner);
-      SendRows<Balls>(balls, rows_by_region, std::span(masks).subspan(first), meter);
+      for (const PartitionSender* sender : {this, standby_sender}) {
+        if (sender == nullptr) continue;
+        sender->SendRows<Balls, StandbyBalls>(balls, rows_by_region, std::span(masks).subspan(first), meter);
+      }
     });
     return masks;
   }
@@ -72,11 +81,11 @@ class PartitionSender {
         region_map_.LocateItems(SelectRows(items.GetSpan(), unknown_rows).vectors, context_.runner);
     for (size_t index = 0; index < regions.size(); ++index)
       rows_by_region[regions[index]].push_back(unknown_rows[index]);
-    SendRows<ResidentItems>(items, rows_by_region, masks, meter);
+    SendRows<ResidentItems, StandbyItems>(items, rows_by_region, masks, meter);
   }
 
  private:
-  template <typename Type>
+  template <typename Type, typename StandbyType>
   void SendRows(const Rows<typename Type::Attribute>& rows,
                 std::span<const std::vector<uint32_t>> rows_by_region, std::span<uint32_t> masks,
                 PageMeter* meter) const {
@@ -86,14 +95,16 @@ class PartitionSender {
     for (const auto& [region, owner] : owners_) {
       if (rows_by_region[region].empty()) continue;
       const auto selected = SelectRows(rows.GetSpan(), rows_by_region[region]);
-      context_.outbox.SendRows<Type>(selected.GetSpan(), owner, {plan_id_, region, page_tag_});
+      const BatchTarget target{plan_id_, region, page_tag_};
+      role_ == OwnerRole::kStandby ? context_.outbox.SendRows<StandbyType>(selected.GetSpan(), owner, target)
+                                   : context_.outbox.SendRows<Type>(selected.GetSpan(), owner, target);
       if (meter != nullptr) meter->AddDelivery(owner, CountPlainRows(selected));
     }
   }
 
   StepContext& context_;
   const Shard& shard_;
-  const bool is_move_;
+  const OwnerRole role_;
   const uint16_t page_tag_;
   const uint64_t plan_id_;
   const partition::RegionMap& region_map_;
@@ -114,7 +125,10 @@ void SendShardPage(StepContext& context, Shard& shard,
                    const pb::StepRequest::TransferPartitions::Send& request, const pb::Partitions& partitions,
                    PageMeter& meter) {
   const PartitionPage page = shard.page_cursor.TakePage(request, partitions);
-  PartitionSender sender(context, shard, request.is_move(), request.page_tag());
+  const OwnerRole role = request.is_standby() ? OwnerRole::kStandby
+                         : request.is_move()  ? OwnerRole::kIncoming
+                                              : OwnerRole::kCurrent;
+  PartitionSender sender(context, shard, role, request.page_tag());
   for (const uint32_t region : partitions.regions()) sender.AddRegion(region);
 
   const std::vector<User>& users = shard.users->GetUsers();
@@ -154,18 +168,45 @@ void SendShardPage(StepContext& context, Shard& shard,
       request.hot_item_destinations().empty() ? RowDigest() : ComputeHotItemDigest(*shard.items));
 }
 
+// `masks` has the hints of the first items. A renewed item is included, because it may have left a row that
+// no page has sent yet.
+void SendNewItems(const PartitionSender& sender, const Rows<ItemState>& items,
+                  std::span<const uint32_t> masks) {
+  constexpr size_t kBatchItemCount = 8192;
+  for (size_t row = 0; row < items.GetSize();) {
+    Rows<index::ItemVersion> batch;
+    std::vector<uint32_t> batch_masks;
+    for (; row < items.GetSize() && batch.GetSize() < kBatchItemCount; ++row) {
+      if (items.attributes[row].is_hot) continue;
+      batch.AddRow(items.ids[row], items.GetVector(row), index::ItemVersion::kUnpublished);
+      batch.SetLastTag(items.GetTag(row));
+      batch_masks.push_back(row < masks.size() ? masks[row] : UINT32_MAX);
+    }
+    sender.SendItems(batch, batch_masks);
+  }
+}
+
 }  // namespace
 
 std::vector<uint32_t> SendPartitionChanges(StepContext& context, const Shard& shard, const ItemChanges& items,
+                                           std::span<const uint32_t> item_masks,
                                            UserShard::Changes& changes) {
-  std::vector<PartitionSender> senders;
-  senders.emplace_back(context, shard, /*is_move=*/false).AddAllRegions();
-  if (context.topology.HasMovingPartitions(shard.index))
-    senders.emplace_back(context, shard, /*is_move=*/true).AddAllRegions();
+  if (items.inserted.IsEmpty() && changes.removed_ball_ids.empty() && changes.new_ball_slots.empty())
+    return {};
+  std::map<OwnerRole, PartitionSender> senders;
+  const auto add_sender = [&](OwnerRole role) {
+    senders.try_emplace(role, context, shard, role).first->second.AddAllRegions();
+  };
+  const auto find_sender = [&](OwnerRole role) {
+    return senders.contains(role) && !senders.at(role).GetOwners().empty() ? &senders.at(role) : nullptr;
+  };
+  add_sender(OwnerRole::kCurrent);
+  if (context.topology.HasMovingPartitions(shard.index)) add_sender(OwnerRole::kIncoming);
+  if (context.topology.HasStandbyOwners()) add_sender(OwnerRole::kStandby);
 
   if (!changes.removed_ball_ids.empty()) {
     std::vector<rpc::NodeId> owners;
-    for (const PartitionSender& sender : senders) {
+    for (const auto& [role, sender] : senders) {
       for (const auto& [region, owner] : sender.GetOwners()) owners.push_back(owner);
     }
     SortAndDeduplicate(owners);
@@ -176,22 +217,16 @@ std::vector<uint32_t> SendPartitionChanges(StepContext& context, const Shard& sh
   std::erase_if(changes.new_ball_slots,
                 [&](Slot slot) { return shard.users->GetUsers()[slot].state != UserState::kReady; });
 
-  if (senders.size() > 1 && !senders.back().GetOwners().empty()) {
+  if (const PartitionSender* sender = find_sender(OwnerRole::kIncoming)) {
     if (!changes.new_ball_slots.empty()) CountProbe("ball_change_during_move");
-    senders.back().SendBalls(changes.new_ball_slots);
-    // A renewed item is included, because it may have left a row that no page has sent yet.
-    Rows<index::ItemVersion> new_items;
-    for (size_t row = 0; row < items.inserted.GetSize(); ++row) {
-      if (items.inserted.attributes[row].is_hot) continue;
-      new_items.AddRow(items.inserted.ids[row], items.inserted.GetVector(row),
-                       index::ItemVersion::kUnpublished);
-      new_items.SetLastTag(items.inserted.GetTag(row));
-    }
-    if (!new_items.IsEmpty()) CountProbe("item_change_during_move");
-    std::vector<uint32_t> masks(new_items.GetSize(), UINT32_MAX);
-    senders.back().SendItems(new_items, masks);
+    sender->SendBalls(changes.new_ball_slots);
+    if (!std::ranges::all_of(items.inserted.attributes, &ItemState::is_hot))
+      CountProbe("item_change_during_move");
+    SendNewItems(*sender, items.inserted, {});
   }
-  return senders.front().SendBalls(changes.new_ball_slots);
+  const PartitionSender* standby_sender = find_sender(OwnerRole::kStandby);
+  if (standby_sender != nullptr) SendNewItems(*standby_sender, items.inserted, item_masks);
+  return senders.at(OwnerRole::kCurrent).SendBalls(changes.new_ball_slots, nullptr, standby_sender);
 }
 
 void SendPartitionPage(StepContext& context, const pb::StepRequest::TransferPartitions::Send& request) {

@@ -5,11 +5,11 @@
 
 namespace snapknn::engine {
 
-// Replaces the copies of the balls that the round changed, and keeps the partitions current that are moving
-// to other members. Reduces changes.new_ball_slots to the balls that it has sent, and returns their region
-// masks.
+// Replaces the copies of the balls that the round changed, and keeps the partitions of the incoming and the
+// standby owners current. `item_masks` has the region hints of the first inserted items. Reduces
+// changes.new_ball_slots to the balls that it has sent, and returns their region masks.
 std::vector<uint32_t> SendPartitionChanges(StepContext& context, const Shard& shard, const ItemChanges& items,
-                                           UserShard::Changes& changes);
+                                           std::span<const uint32_t> item_masks, UserShard::Changes& changes);
 
 // Sends the next page of the requested partitions, and describes it in the reply.
 void SendPartitionPage(StepContext& context, const pb::StepRequest::TransferPartitions::Send& request);

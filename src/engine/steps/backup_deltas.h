@@ -1,0 +1,23 @@
+// Keeps a shard's backup equal to its primary, with the deltas that the primary also stores.
+#pragma once
+
+#include "engine/steps/node_round.h"
+#include "protocol/release.h"
+
+namespace snapknn::engine {
+
+// Returns whether backups also keep the items and the exclusions.
+inline bool HasStandbyShards(const rpc::Topology& topology) {
+  return topology.GetPlacement().cluster_version() >= kClusterVersion8;
+}
+
+// Does nothing if `shard` has no backup.
+void SendBackupDeltas(StepContext& context, uint32_t shard, const ShardDeltas& deltas);
+
+// Edits the users of the backups, as part of the open round.
+void ApplyUserDeltas(StepContext& context, Shards& shards);
+// Edits the exclusions of the standbys in the same way. Returns their item changes by shard, which the commit
+// must apply in order. A backup that is no standby yet ignores its deltas.
+std::map<uint32_t, std::vector<ItemChanges>> StageItemDeltas(StepContext& context, Shards& shards);
+
+}  // namespace snapknn::engine
