@@ -10,6 +10,13 @@ struct IndexTuning {
   // A cell may get its own principal components once it has this many rows per component. A smaller
   // cell gains less from the pruning than it loses by coarser codes (journal/design/cell-rotation.md).
   size_t min_rows_per_component = 4096;
+  // An index gets a cone (index/cone_training.h) for this many rows, so that few blocks are partly empty.
+  size_t rows_per_cone = 1024;
+  // It gets none if there would be fewer than this, if its bounding boxes cover a larger fraction of the
+  // variance, or if the rows' mean cosine with the largest number of axes is smaller.
+  size_t min_cone_count = 256;
+  double max_box_fraction_for_cones = 0.5;
+  double min_cone_cosine = 0.66;
   // The index is fitted again once the insertions since its last fit reach this multiple of its rows.
   double max_turnover = 8;
   // A refit takes about as long per row as scanning this many pairs. An index tests whether its axes need

@@ -21,6 +21,9 @@ constexpr LinearCost kStripCallCost{150, 20};
 // several, because the rows then stay in registers. journal/design/amx-filter.md has the measurements.
 constexpr LinearCost kTileQueryCost{-3.8F, 0.7F};
 constexpr LinearCost kTileCallCost{250, 30};
+// The tail bound adds these. Its call reads the words of the tail.
+constexpr float kTailQueryCost = 0.5F;
+constexpr LinearCost kTailCallCost{150, 50};
 
 constexpr size_t kAveragedSampleCount = 32;
 constexpr size_t kSampleIntervalStep = 1024;
@@ -28,11 +31,15 @@ constexpr size_t kMaxSampleInterval = 131072;
 
 }  // namespace
 
-void CascadePlanner::AddSample(const kernel::LevelValues& pass_rates) {
+void CascadePlanner::AddSample(const kernel::LevelValues& pass_rates,
+                               const std::optional<kernel::LevelValues>& tail_pass_rates) {
   const size_t level_count = shape_.level_count;
   const float weight = 1.0F / static_cast<float>(std::min(++sample_count_, kAveragedSampleCount));
-  for (size_t level = 0; level < level_count; ++level)
+  for (size_t level = 0; level < level_count; ++level) {
     mean_pass_rates_[level] += weight * (pass_rates[level] - mean_pass_rates_[level]);
+    if (tail_pass_rates)
+      mean_tail_pass_rates_[level] += weight * ((*tail_pass_rates)[level] - mean_tail_pass_rates_[level]);
+  }
   const float queries_per_block =
       static_cast<float>(unsampled_query_count_) / static_cast<float>(unsampled_block_count_);
   unsampled_block_count_ = unsampled_query_count_ = 0;
@@ -52,41 +59,42 @@ void CascadePlanner::AddSample(const kernel::LevelValues& pass_rates) {
     size_t next_level;
   };
   std::array<Route, kernel::kMaxLevelCount> routes;
-  Route first_route{std::numeric_limits<float>::infinity(), 0};
-  Route first_tile_route = first_route;
-  for (size_t level = level_count; level-- > 0;) {
-    const float queries_per_strip = queries_per_block * mean_pass_rates_[level];
+  const auto find_route = [&](size_t level, float pass_rate) {
+    const float queries_per_strip = queries_per_block * pass_rate;
     const auto get_strip_cost = [&](LinearCost query_cost, size_t next_level) {
       return kernel::kStripCount * (queries_per_strip * get_cost(query_cost, next_level) +
                                     std::min(queries_per_strip, 1.0F) * get_cost(kStripCallCost, next_level));
     };
-    routes[level] = {get_strip_cost(kEstimateQueryCost, level_count - 1), level_count};
+    Route route{get_strip_cost(kEstimateQueryCost, level_count - 1), level_count};
     for (size_t next_level = level + 1; next_level < level_count; ++next_level) {
       const float cost = get_strip_cost(kStripQueryCost, next_level) + routes[next_level].cost;
-      if (cost < routes[level].cost) routes[level] = {cost, next_level};
+      if (cost < route.cost) route = {cost, next_level};
     }
-    const float cost = queries_per_block * get_cost(kBlockQueryCost, level) +
-                       get_cost(kBlockCallCost, level) + routes[level].cost;
-    if (cost < first_route.cost) first_route = {cost, level};
-    const float tile_cost = queries_per_block * get_tile_cost(kTileQueryCost, level) +
-                            get_tile_cost(kTileCallCost, level) + routes[level].cost;
-    if (tile_cost < first_tile_route.cost) first_tile_route = {tile_cost, level};
-  }
-  const auto list_levels = [&](Route route) {
-    Cascade cascade;
-    for (size_t level = route.next_level; level < level_count; level = routes[level].next_level)
-      cascade.push_back(level);
-    return cascade;
+    return route;
   };
-  cascade_ = list_levels(first_route);
-  tile_cascade_ = list_levels(first_tile_route);
-  // Tiles cost more per call and less per query, so they pay from some number of queries on.
-  const float extra_call_cost = get_tile_cost(kTileCallCost, first_tile_route.next_level) -
-                                get_cost(kBlockCallCost, first_route.next_level);
-  const float saving_per_query =
-      (first_route.cost - first_tile_route.cost + extra_call_cost) / queries_per_block;
-  min_tile_query_count_ =
-      saving_per_query > 0 ? extra_call_cost / saving_per_query : std::numeric_limits<float>::infinity();
+  plans_ = {};
+  for (size_t level = level_count; level-- > 0;) {
+    const auto consider_plan = [&](BlockFilter filter, float call_cost, float query_cost, Route route) {
+      Plan& plan = plans_[static_cast<size_t>(filter)];
+      query_cost += route.cost / queries_per_block;
+      if (call_cost + queries_per_block * query_cost >= plan.call_cost + queries_per_block * plan.query_cost)
+        return;
+      plan = {{static_cast<uint8_t>(level)}, call_cost, query_cost};
+      for (size_t next = route.next_level; next < level_count; next = routes[next].next_level)
+        plan.cascade.push_back(next);
+    };
+    routes[level] = find_route(level, mean_pass_rates_[level]);
+    const float call_cost = get_cost(kBlockCallCost, level);
+    const float query_cost = get_cost(kBlockQueryCost, level);
+    consider_plan(BlockFilter::kPlain, call_cost, query_cost, routes[level]);
+    if (has_tiles_)
+      consider_plan(BlockFilter::kTiles, get_tile_cost(kTileCallCost, level),
+                    get_tile_cost(kTileQueryCost, level), routes[level]);
+    if (tail_pass_rates && level + 1 < level_count) {
+      consider_plan(BlockFilter::kTailBound, call_cost + get_cost(kTailCallCost, level_count - 2 - level),
+                    query_cost + kTailQueryCost, find_route(level, mean_tail_pass_rates_[level]));
+    }
+  }
 }
 
 }  // namespace snapknn::index

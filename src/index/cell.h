@@ -38,6 +38,12 @@ struct Cell {
     return {shape, buffer.data(), kOrigin.data()};
   }
 
+  // Returns null unless the tree with `key` is divided into cones. Only the one with nearly all rows is.
+  const std::shared_ptr<const ConeSet>& GetCones(TreeKey key) const {
+    static const std::shared_ptr<const ConeSet> kNone;
+    return key.is_sample || key.scale_exponent > 0 ? kNone : cones;
+  }
+
   std::vector<float> center;
   // The cell accepts only rows within this distance of its center.
   float max_distance;
@@ -48,6 +54,9 @@ struct Cell {
   // A cell is tested once, when it has become large, for whether its own principal components pay.
   bool is_rotation_tested = false;
   std::optional<CellRotation> rotation;
+  // Only the background cell may have cones.
+  std::shared_ptr<const ConeSet> cones;
+  bool suits_cones = false;  // A fit for more rows may give it cones, or more of them.
 
   std::map<TreeKey, CodeTree> trees;
   // No row is farther from the center than `radius`, and none has a larger tolerance than `max_tolerance`.

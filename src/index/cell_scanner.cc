@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "base/probe.h"
 #include "base/scheduling.h"
 
 namespace snapknn::index {
@@ -20,6 +21,10 @@ constexpr float kMaxScaleRatio = 4;
 // The sink gets the pairs of this many queries at a time, so that lowered tolerances take effect soon.
 constexpr size_t kEstimatedQueryCount = 64;
 constexpr size_t kMaxPairCount = kEstimatedQueryCount * kernel::kStripRowCount;
+
+// The less slack a query has in a cone, the shorter the prefix that rejects it. These bounds of the classes
+// are in units of ConeChunk::GetSlackUnit.
+constexpr std::array kMinSlacks = {0.0F, 0.14F, 0.25F};
 
 // Scales within a quarter of an octave share a class.
 uint32_t GetScaleClass(float scale) { return std::bit_cast<uint32_t>(scale) >> 21; }
@@ -48,8 +53,9 @@ CellScanner::CellScanner(const CodeGeneration& codes, const QueryPoints& batch, 
       view_(view),
       sink_(sink),
       stop_(std::move(stop)),
-      main_planner_(shape_),
-      sample_planner_(shape_),
+      main_planner_(shape_, kernel_),
+      sample_planner_(shape_, kernel_),
+      cone_planner_(shape_, kernel_),
       chunk_(codes.GetTransform(), kernel_, batch),
       tag_tester_(sink.CreateTagTester()),
       block_list_(chunk_.GetCapacity()),
@@ -61,6 +67,7 @@ void CellScanner::ScanSubtrees(const Cell& cell, std::span<const uint32_t> queri
   const absl::Cleanup release_tiles = [&] {
     if (kernel_.release_tiles != nullptr) kernel_.release_tiles();
   };
+  cell_ = &cell;
   while (!queries.empty() && !stop_.stop_requested()) {
     const size_t count = DivideEvenly(queries.size(), kSortedQueryCount);
     SortQueriesByScale(cell, queries.first(count));
@@ -115,31 +122,60 @@ void CellScanner::SortQueriesByScale(const Cell& cell, std::span<const uint32_t>
 
 void CellScanner::ScanChunk(std::span<const Subtree> subtrees) {
   const size_t count = chunk_.GetBatchIndices().size();
-  const CodeTree* selected_tree = nullptr;
+  tree_ = nullptr;
+  cone_chunk_.reset();
   for (const auto& [tree, node, is_sample] : subtrees) {
     planner_ = is_sample ? &sample_planner_ : &main_planner_;
-    if (std::exchange(selected_tree, tree) != tree) chunk_.SelectTree(*tree);
+    if (std::exchange(tree_, tree) != tree) chunk_.SelectTree(*tree);
     // Other threads may have lowered the tolerances.
     for (size_t query = 0; query < count; ++query) chunk_.RefreshTolerance(query);
     std::iota(block_list_.begin(), block_list_.begin() + count, 0);
-    ScanNode(*node, GatherColumns(count, 0), 1);
+    is_in_cone_ = false;
+    ScanCones(*node, GatherColumns(count, 0));
   }
+}
+
+void CellScanner::ScanCones(const TreeNode& node, kernel::BoxTest test) {
+  if (node.row_count == 0 || stop_.stop_requested()) return;
+  if (node.split.axis == kConeSplitAxis) {
+    for (const auto& child : node.children) ScanCones(*child, test);
+    return;
+  }
+  if (node.cone != kNoCone) {
+    is_in_cone_ = true;
+    planner_ = &cone_planner_;
+    if (!cone_chunk_) cone_chunk_.emplace(*cell_, shape_, batch_, chunk_.GetBatchIndices());
+    cone_chunk_->SelectCone(node.cone);
+    for (size_t axis = 0; axis < kernel::kConeWidth; ++axis)
+      test.cone_coordinates[axis] = cone_chunk_->GetCoordinates(axis);
+    test.cone_factor = cone_chunk_->GetConeFactor();
+  }
+  ScanNode(node, test, 1);
 }
 
 kernel::BoxTest CellScanner::GatherColumns(size_t count, size_t depth) {
   if (depth == columns_.size()) {
     const AlignedVector<uint32_t> column(chunk_.GetCapacity(), 0);
-    columns_.push_back({column, AlignedVector<float>(column.size(), 0), {column, column}});
+    const AlignedVector<float> float_column(column.size(), 0);
+    columns_.push_back({column, float_column, {column, column}, {float_column, float_column}});
   }
-  auto& [indices, tolerances, codes] = columns_[depth];
+  auto& [indices, tolerances, codes, cone_coordinates] = columns_[depth];
   for (size_t index = 0; index < count; ++index) {
     const uint32_t query = indices[index] = block_list_[index];
     tolerances[index] = chunk_.GetTolerance(query);
     for (size_t word = 0; word < kernel::kBoxWordCount; ++word)
       codes[word][index] = chunk_.GetUnsignedWord(query, word);
   }
-  return {indices.data(), tolerances.data(), {codes[0].data(), codes[1].data()},
-          count,          chunk_.GetScale(), batch_.row_tolerance_factor};
+  kernel::BoxTest test{indices.data(), tolerances.data(), {codes[0].data(), codes[1].data()},
+                       count,          chunk_.GetScale(), batch_.row_tolerance_factor};
+  if (!is_in_cone_) return test;
+  for (size_t axis = 0; axis < kernel::kConeWidth; ++axis) {
+    const float* source = cone_chunk_->GetCoordinates(axis);
+    for (size_t index = 0; index < count; ++index) cone_coordinates[axis][index] = source[indices[index]];
+    test.cone_coordinates[axis] = cone_coordinates[axis].data();
+  }
+  test.cone_factor = cone_chunk_->GetConeFactor();
+  return test;
 }
 
 void CellScanner::ScanNode(const TreeNode& node, kernel::BoxTest test, size_t depth) {
@@ -156,6 +192,7 @@ void CellScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test) {
   constexpr size_t kPrefetchDistance = 2;
   leaf.RecordScan(test.query_count);
   skipped_box_count_ = 0;
+  if (is_in_cone_) cone_chunk_->SelectLeaf(leaf.box, tree_->GetScale(), GetErrorUnit(shape_));
   for (const CodeBlock& block : leaf.blocks) PrefetchFloats(&block, 2 * sizeof(block.box) / sizeof(float));
   // Few queries reach only some of the blocks, and the others should not be prefetched.
   absl::InlinedVector<const CodeBlock*, RowLocator::kMaxLeafSize / kBlockRowCount> blocks;
@@ -172,49 +209,102 @@ void CellScanner::ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test) {
     if (test.query_count >= kMinEmptyTestQueryCount &&
         AreBallsEmpty(blocks[index]->visible_columns[view_], sink_.GetRowTolerances(*blocks[index])))
       continue;
-    const QueryList list = SelectBlockQueries(*blocks[index], test);
-    if (list.size > 0) prefetcher_.RecordUse(ScanBlock(*blocks[index], list));
+    const std::span<const PlannedList> lists = SelectBlockQueries(*blocks[index], test);
+    if (!lists.empty()) prefetcher_.RecordUse(ScanBlock(*blocks[index], lists));
   }
 }
 
-QueryList CellScanner::SelectBlockQueries(const CodeBlock& block, const kernel::BoxTest& test) {
+std::span<const CellScanner::PlannedList> CellScanner::SelectBlockQueries(const CodeBlock& block,
+                                                                          const kernel::BoxTest& test) {
   // If a box has rejected none of many queries, the next ones are unlikely to pay for their tests.
   constexpr size_t kMinQueryCount = 256;
   constexpr size_t kSkippedBoxCount = 7;
+  constexpr size_t kMinClassifiedCount = 768;
+  planned_lists_.clear();
+  // A tile product costs the same for any prefix.
+  if (is_in_cone_ && test.query_count >= kMinClassifiedCount && kernel_.filter_block_by_tiles == nullptr) {
+    ClassifyBlockQueries(block, test);
+    return planned_lists_;
+  }
+  size_t count = test.query_count;
   if (skipped_box_count_ > 0) {
     --skipped_box_count_;
-    return {block_list_.data(), test.query_count};
+  } else {
+    count = kernel_.filter_by_box(test, block.box, block_list_.data());
+    if (count == test.query_count && count >= kMinQueryCount) skipped_box_count_ = kSkippedBoxCount;
   }
-  const size_t count = kernel_.filter_by_box(test, block.box, block_list_.data());
-  if (count == test.query_count && count >= kMinQueryCount) skipped_box_count_ = kSkippedBoxCount;
-  return {block_list_.data(), count};
+  if (count > 0) planned_lists_.push_back({{block_list_.data(), count}, planner_});
+  return planned_lists_;
 }
 
-size_t CellScanner::ScanBlock(const CodeBlock& block, QueryList list) {
-  scanned_pair_count_ += list.size * std::popcount(block.visible_columns[view_]);
-  const float extra_reach = chunk_.ComputeExtraReach(block.box);
-  if (planner_->CountQueries(list.size)) SampleFilters(block, list, extra_reach);
-  const bool uses_tiles = kernel_.filter_block_by_tiles != nullptr && planner_->PrefersTiles(list.size);
-  const Cascade& cascade = uses_tiles ? planner_->GetTileCascade() : planner_->GetCascade();
+void CellScanner::ClassifyBlockQueries(const CodeBlock& block, const kernel::BoxTest& test) {
+  constexpr size_t kClassCount = kMinSlacks.size();
+  if (slack_planners_.empty()) {
+    CountProbe("queries_classified_by_slack");
+    slack_planners_.assign(kClassCount, {shape_, kernel_});
+    slack_lists_.resize(kClassCount * chunk_.GetCapacity());
+  }
+  float min_slacks[kClassCount];
+  QueryList lists[kClassCount];
+  for (size_t index = 0; index < kClassCount; ++index) {
+    min_slacks[index] = kMinSlacks[index] * cone_chunk_->GetSlackUnit();
+    lists[index].indices = &slack_lists_[index * chunk_.GetCapacity()];
+  }
+  kernel_.classify_by_box(test, block.box, min_slacks, kClassCount, lists);
+  for (size_t index = 0; index < kClassCount; ++index) {
+    if (lists[index].size > 0) planned_lists_.push_back({lists[index], &slack_planners_[index]});
+  }
+}
+
+BlockFilter CellScanner::FilterBlock(const CodeBlock& block, PlannedList list, float extra_reach,
+                                     std::span<QueryList, kStripCount> strip_lists) {
+  const auto [queries, planner] = list;
+  scanned_pair_count_ += queries.size * std::popcount(block.visible_columns[view_]);
+  if (planner->CountQueries(queries.size)) {
+    const kernel::LevelValues pass_rates = SamplePassRates(block, queries, extra_reach, false);
+    planner->AddSample(pass_rates, is_in_cone_
+                                       ? std::optional(SamplePassRates(block, queries, extra_reach, true))
+                                       : std::nullopt);
+  }
+  const BlockFilter filter = planner->ChooseFilter(queries.size);
+  const size_t level = planner->GetCascade(filter).front();
   const float* tolerances = sink_.GetRowTolerances(block);
   std::array<QueryList, kStripCount> lists;
   for (size_t strip = 0; strip < kStripCount; ++strip)
-    lists[strip].indices = &strip_lists_[strip * chunk_.GetCapacity()];
-
+    lists[strip].indices = strip_lists[strip].indices + strip_lists[strip].size;
   prefetcher_.PrefetchWords(4);
-  if (uses_tiles) {
-    kernel_.filter_block_by_tiles(chunk_.CreateStripTest(block, tolerances, extra_reach, cascade.front()),
-                                  list, lists.data());
+  if (filter == BlockFilter::kTiles) {
+    kernel_.filter_block_by_tiles(chunk_.CreateStripTest(block, tolerances, extra_reach, level), queries,
+                                  lists.data());
   } else {
-    kernel_.filter_block(chunk_.CreateBlockTest(block, tolerances, extra_reach, cascade.front()), list,
-                         lists.data());
+    kernel::CodeTest test = is_in_cone_ && chunk_.IsSparseList(queries.size, level)
+                                ? chunk_.CreateSparseBlockTest(block, tolerances, extra_reach, level)
+                                : chunk_.CreateBlockTest(block, tolerances, extra_reach, level);
+    if (filter == BlockFilter::kTailBound) test = cone_chunk_->AddTailBound(test, block);
+    kernel_.filter_block(test, queries, lists.data());
   }
+  for (size_t strip = 0; strip < kStripCount; ++strip) strip_lists[strip].size += lists[strip].size;
+  return filter;
+}
+
+size_t CellScanner::ScanBlock(const CodeBlock& block, std::span<const PlannedList> planned_lists) {
+  const float extra_reach = chunk_.ComputeExtraReach(block.box);
+  std::array<QueryList, kStripCount> lists;
+  for (size_t strip = 0; strip < kStripCount; ++strip)
+    lists[strip] = {&strip_lists_[strip * chunk_.GetCapacity()], 0};
+  BlockFilter filter = BlockFilter::kPlain;
+  for (const PlannedList& list : planned_lists) filter = FilterBlock(block, list, extra_reach, lists);
+  // The remaining queries continue together, in the cascade of the hardest ones.
+  const Cascade& cascade = planned_lists.back().planner->GetCascade(filter);
+  const float* tolerances = sink_.GetRowTolerances(block);
   if (tag_tester_) {
     tag_tester_->SelectBlock(block);
     for (size_t strip = 0; strip < kStripCount; ++strip) tag_tester_->FilterQueries(strip, lists[strip]);
   }
   for (size_t stage = 1;; ++stage) {
-    if (std::ranges::none_of(lists, &QueryList::size)) return shape_.GetWordCount(cascade[stage - 1]);
+    if (std::ranges::none_of(lists, &QueryList::size))
+      return filter == BlockFilter::kTailBound ? shape_.GetWordCount()
+                                               : shape_.GetWordCount(cascade[stage - 1]);
     if (stage == cascade.size()) break;
     const kernel::CodeTest test = chunk_.CreateStripTest(block, tolerances, extra_reach, cascade[stage]);
     for (size_t strip = 0; strip < kStripCount; ++strip) {
@@ -230,21 +320,30 @@ size_t CellScanner::ScanBlock(const CodeBlock& block, QueryList list) {
   return shape_.GetWordCount();
 }
 
-void CellScanner::SampleFilters(const CodeBlock& block, QueryList list, float extra_reach) {
+kernel::LevelValues CellScanner::SamplePassRates(const CodeBlock& block, QueryList list, float extra_reach,
+                                                 bool has_tail_bound) {
   constexpr size_t kSampleQueryCount = 24;
   const size_t sample_size = std::min(list.size, kSampleQueryCount);
   const float* tolerances = sink_.GetRowTolerances(block);
+  std::array<uint32_t, kSampleQueryCount + kernel::kListPadding> indices = {};
+  for (size_t index = 0; index < sample_size; ++index)
+    indices[index] = list.indices[index * list.size / sample_size];
+  std::array<decltype(indices), kStripCount> strip_indices;
+  std::array<QueryList, kStripCount> samples;
+  for (size_t strip = 0; strip < kStripCount; ++strip)
+    samples[strip] = {(strip_indices[strip] = indices).data(), sample_size};
   kernel::LevelValues pass_rates = {};
-  for (size_t strip = 0; strip < kStripCount; ++strip) {
-    QueryList sample{strip_lists_.data(), sample_size};
-    for (size_t index = 0; index < sample_size; ++index)
-      sample.indices[index] = list.indices[index * list.size / sample_size];
-    for (size_t level = 0; level < shape_.level_count && sample.size > 0; ++level) {
-      kernel_.filter_strip(chunk_.CreateStripTest(block, tolerances, extra_reach, level), strip, sample);
-      pass_rates[level] += static_cast<float>(sample.size) / static_cast<float>(kStripCount * sample_size);
+  for (size_t level = 0; level < shape_.level_count && std::ranges::any_of(samples, &QueryList::size);
+       ++level) {
+    kernel::CodeTest test = chunk_.CreateStripTest(block, tolerances, extra_reach, level);
+    if (has_tail_bound) test = cone_chunk_->AddTailBound(test, block, {indices.data(), sample_size});
+    for (size_t strip = 0; strip < kStripCount; ++strip) {
+      if (samples[strip].size > 0) kernel_.filter_strip(test, strip, samples[strip]);
+      pass_rates[level] +=
+          static_cast<float>(samples[strip].size) / static_cast<float>(kStripCount * sample_size);
     }
   }
-  planner_->AddSample(pass_rates);
+  return pass_rates;
 }
 
 void CellScanner::SendCandidates(const CodeBlock& block, size_t strip, QueryList list) {

@@ -8,6 +8,7 @@
 #include "index/block_prefetcher.h"
 #include "index/cascade_planner.h"
 #include "index/code_generation.h"
+#include "index/cone_chunk.h"
 #include "index/query_chunk.h"
 #include "index/subtree_scan.h"
 #include "index/tag_tester.h"
@@ -52,19 +53,36 @@ class CellScanner {
     AlignedVector<uint32_t> indices;
     AlignedVector<float> tolerances;
     std::array<AlignedVector<uint32_t>, kernel::kBoxWordCount> codes;
+    std::array<AlignedVector<float>, kernel::kConeWidth> cone_coordinates;
+  };
+
+  struct PlannedList {
+    kernel::QueryList queries;
+    CascadePlanner* planner;
   };
 
   void SortQueriesByScale(const Cell& cell, std::span<const uint32_t> queries);
   void ScanChunk(std::span<const Subtree> subtrees);
   // Copies the first `count` queries of block_list_ to columns_[depth].
   kernel::BoxTest GatherColumns(size_t count, size_t depth);
+  // Scans a subtree, one cone at a time if its tree has cones. `test` has all queries of the chunk, in their
+  // order.
+  void ScanCones(const TreeNode& node, kernel::BoxTest test);
   // `test` uses the columns below `depth`.
   void ScanNode(const TreeNode& node, kernel::BoxTest test, size_t depth);
   void ScanLeaf(const TreeNode& leaf, const kernel::BoxTest& test);
-  kernel::QueryList SelectBlockQueries(const CodeBlock& block, const kernel::BoxTest& test);
+  // Returns the queries that reach the block, in lists that need ever longer prefixes.
+  std::span<const PlannedList> SelectBlockQueries(const CodeBlock& block, const kernel::BoxTest& test);
+  // Appends the queries that reach a block of a cone to planned_lists_, divided by their slack.
+  void ClassifyBlockQueries(const CodeBlock& block, const kernel::BoxTest& test);
   // Returns the number of words of the block's codes that were read.
-  size_t ScanBlock(const CodeBlock& block, kernel::QueryList list);
-  void SampleFilters(const CodeBlock& block, kernel::QueryList list, float extra_reach);
+  size_t ScanBlock(const CodeBlock& block, std::span<const PlannedList> lists);
+  // Appends the queries that pass the first filter of their cascade to `strip_lists`.
+  BlockFilter FilterBlock(const CodeBlock& block, PlannedList list, float extra_reach,
+                          std::span<kernel::QueryList, kernel::kStripCount> strip_lists);
+  // Returns for each level the fraction of some pairs of a query and a strip that pass.
+  kernel::LevelValues SamplePassRates(const CodeBlock& block, kernel::QueryList list, float extra_reach,
+                                      bool has_tail_bound);
   void SendCandidates(const CodeBlock& block, size_t strip, kernel::QueryList list);
 
   const kernel::FilterKernel& kernel_;
@@ -73,11 +91,18 @@ class CellScanner {
   const View view_;
   CandidateSink& sink_;
   const std::stop_token stop_;
-  // Sample trees are scanned with much larger tolerances, so they have their own planner.
+  // Sample trees are scanned with much larger tolerances, and cones with a tail bound, so each have their own
+  // planner.
   CascadePlanner main_planner_;
   CascadePlanner sample_planner_;
+  CascadePlanner cone_planner_;
+  std::vector<CascadePlanner> slack_planners_;
   CascadePlanner* planner_ = &main_planner_;
   QueryChunk chunk_;
+  std::optional<ConeChunk> cone_chunk_;  // The first cone that the chunk reaches creates it.
+  const Cell* cell_ = nullptr;
+  const CodeTree* tree_ = nullptr;
+  bool is_in_cone_ = false;
   std::optional<TagTester> tag_tester_;
   uint64_t scanned_pair_count_ = 0;
   BlockPrefetcher prefetcher_;
@@ -93,6 +118,8 @@ class CellScanner {
   std::vector<float> sorted_scales_;
   std::deque<BoxColumns> columns_;
   AlignedVector<uint32_t> block_list_;
+  AlignedVector<uint32_t> slack_lists_;
+  std::vector<PlannedList> planned_lists_;
   AlignedVector<uint32_t> strip_lists_;
   AlignedVector<CandidatePair> candidates_;
 };

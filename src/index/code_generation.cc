@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/probe.h"
+#include "index/cone_training.h"
 #include "index/row_inserter.h"
 #include "index/selection.h"
 
@@ -46,9 +47,19 @@ std::unique_ptr<CodeGeneration> CodeGeneration::FitSample(const GenerationOption
   CoordinateTransform transform(options.space, options.kind, std::move(conditioning), sample->vectors,
                                 sample->bound_distances, row_count);
   const RowPoints points = std::exchange(sample, std::nullopt)->MapRows(transform);
-  return std::make_unique<CodeGeneration>(options, std::move(transform),
-                                          TrainCells(points, row_count, GetCellOptions(options), runner),
-                                          std::move(locator));
+  auto generation = std::make_unique<CodeGeneration>(
+      options, std::move(transform), TrainCells(points, row_count, GetCellOptions(options), runner),
+      std::move(locator));
+  ConeTraining training = TrainCones(*generation, options.tuning, table, points, row_count, runner);
+  Cell& background = generation->cell_set_.GetCells().front();
+  background.cones = std::move(training.cones);
+  background.suits_cones = training.suits_cones;
+  return generation;
+}
+
+bool CodeGeneration::NeedsMoreCones(size_t fitted_row_count, size_t row_count) const {
+  return cell_set_.GetCells().front().suits_cones &&
+         HasOutgrownCones(options_.tuning, fitted_row_count, row_count);
 }
 
 size_t CodeGeneration::CountRows() const {

@@ -39,6 +39,8 @@ class CodeGeneration {
   const CoordinateTransform& GetTransform() const { return transform_; }
   const CellSet& GetCellSet() const { return cell_set_; }
   size_t CountRows() const;
+  // Returns whether the growth from `fitted_row_count` to `row_count` rows is worth a refit for more cones.
+  bool NeedsMoreCones(size_t fitted_row_count, size_t row_count) const;
 
   // Returns the median distance between `rows`, which must not be empty, and their centers.
   float InsertRows(const RowTable& table, std::span<const RowId> rows, ParallelRunner& runner);

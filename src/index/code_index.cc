@@ -18,17 +18,6 @@ size_t CountBackgroundRows(const CodeGeneration& generation) {
   return generation.GetCellSet().GetCells().front().row_count;
 }
 
-// Returns `sample_size` live rows in ascending order. The table must have that many.
-std::vector<RowId> SampleLiveRows(const RowTable& table, size_t sample_size) {
-  std::vector<RowId> rows;
-  for (RowPermutation candidates(table.GetStore().GetRowIdLimit(), 1); rows.size() < sample_size;) {
-    CountIterationAndYield();
-    if (const RowId row = candidates.TakeRow(); table.IsLive(row)) rows.push_back(row);
-  }
-  std::ranges::sort(rows);
-  return rows;
-}
-
 }  // namespace
 
 std::vector<const CodeGeneration*> CodeIndex::ListGenerations() const {
@@ -148,6 +137,7 @@ bool CodeIndex::NeedsFit(size_t row_count) const {
   const auto [fitted_count, background_share, center_distance, inserted_count, drifted_count] = statistics_;
   const size_t fit_count = GetFitRowCount(row_count);
   if (fitted_count < kFullSampleRowCount && fit_count >= 2 * fitted_count) return true;
+  if (generation_->NeedsMoreCones(fitted_count, fit_count)) return true;
   if (inserted_count >= options_.tuning.max_turnover * row_count) return true;
   const double outlier_count = CountBackgroundRows(*generation_) - background_share * row_count;
   const size_t max_outlier_count = kMinOutlierCount + row_count / kRowsPerOutlier;

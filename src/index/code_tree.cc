@@ -20,6 +20,7 @@ constexpr size_t kMaxRebalancedRowCount = 1 << 16;
 
 bool NeedsRebuild(const TreeNode& node, size_t max_row_count) {
   if (node.IsLeaf()) return node.end_position > std::min(kMaxLeafSize, 2 * node.row_count + kBlockRowCount);
+  if (node.split.axis == kConeSplitAxis) return false;
   const size_t smaller_count = std::min(node.children[0]->row_count, node.children[1]->row_count);
   return node.row_count <= kMaxLeafSize * 3 / 4 ||
          (node.row_count <= max_row_count && 5 * smaller_count < node.row_count);
@@ -86,9 +87,16 @@ struct CodeTree::RebuildState {
 };
 
 CodeTree::CodeTree(kernel::PointShape shape, kernel::CodeLimits limits, float scale,
-                   const RowFeatures& variance_weights, RowLocator& locator)
-    : shape_(shape), limits_(limits), scale_(scale), variance_weights_(variance_weights), locator_(locator) {
-  locator_.RegisterLeaf(root_);
+                   const RowFeatures& variance_weights, RowLocator& locator,
+                   std::shared_ptr<const ConeSet> cones)
+    : shape_(shape),
+      limits_(limits),
+      scale_(scale),
+      variance_weights_(variance_weights),
+      locator_(locator),
+      cones_(std::move(cones)) {
+  if (cones_) SplitIntoCones(root_, 0, cones_->GetCount());
+  VisitLeaves(root_, SelectAll, [&](TreeNode& leaf) { locator_.RegisterLeaf(leaf); });
 }
 
 CodeTree::~CodeTree() {
@@ -105,9 +113,9 @@ void CodeTree::ExtendBounds(const kernel::CodeLengths& lengths) {
   max_squared_code_length_ = std::max(max_squared_code_length_, lengths.squared_code_lengths.back());
 }
 
-TreeNode& CodeTree::FindLeaf(const uint32_t* codes, float tolerance) {
-  const RowFeatures features = GetRowFeatures(codes, tolerance);
-  TreeNode* node = &root_;
+TreeNode& CodeTree::FindLeaf(const uint32_t* codes, float tolerance, uint32_t cone) {
+  const RowFeatures features = GetRowFeatures(codes, tolerance, cones_.get(), cone);
+  TreeNode* node = &FindConeRoot(root_, cone);
   while (!node->IsLeaf()) node = node->children[features[node->split.axis] < node->split.value ? 0 : 1].get();
   return *node;
 }
@@ -126,13 +134,8 @@ void CodeTree::AppendRow(TreeNode& leaf, TreeRow row, const uint32_t* codes) {
   block.errors[column] = row.error;
   block.SetViews(column, row.views);
 
-  // The row's residual is within half a code of its codes, apart from rounding.
-  const RowFeatures features = GetRowFeatures(codes, row.tolerance);
-  kernel::BoundingBox box{.max_tolerance = row.tolerance};
-  for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
-    box.lower[axis] = (features[axis] - 0.51F) * scale_;
-    box.upper[axis] = (features[axis] + 0.51F) * scale_;
-  }
+  const kernel::BoundingBox box = CreateRowBox(GetRowFeatures(codes, row.tolerance, cones_.get(), leaf.cone),
+                                               scale_, row.error * GetErrorUnit(shape_), cones_.get());
   ExtendBox(block.box, box);
   ExtendBox(leaf.box, box);
   locator_.SetLocation(row.row, leaf, leaf.end_position++);
@@ -175,7 +178,8 @@ std::vector<std::vector<RowId>> CodeTree::RebuildNode(TreeNode& node) {
         rows[count] = {block.rows[column], block.tolerances[column], block.GetViews(column),
                        block.errors[column]};
         CopyCodes(block, column, word_count, &codes[count * word_count]);
-        features[count] = GetRowFeatures(&codes[count * word_count], block.tolerances[column]);
+        features[count] =
+            GetRowFeatures(&codes[count * word_count], block.tolerances[column], cones_.get(), node.cone);
         ++count;
       }
     }
@@ -202,6 +206,7 @@ void CodeTree::BuildNode(TreeNode& node, RebuildState& state, size_t first, size
     for (size_t side = 0; side < 2; ++side) {
       node.children[side] = std::make_unique<TreeNode>();
       node.children[side]->parent = &node;
+      node.children[side]->cone = node.cone;
       BuildNode(*node.children[side], state, bounds[side], bounds[side + 1]);
       ExtendBox(node.box, node.children[side]->box);
     }

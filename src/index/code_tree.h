@@ -22,8 +22,10 @@ inline float GetErrorUnit(kernel::PointShape shape) {
 
 class CodeTree {
  public:
+  // If `cones` is set, the tree has one subtree for each cone.
   CodeTree(kernel::PointShape shape, kernel::CodeLimits limits, float scale,
-           const RowFeatures& variance_weights, RowLocator& locator);
+           const RowFeatures& variance_weights, RowLocator& locator,
+           std::shared_ptr<const ConeSet> cones = nullptr);
   CodeTree(const CodeTree&) = delete;
   CodeTree& operator=(const CodeTree&) = delete;
   ~CodeTree();
@@ -38,8 +40,8 @@ class CodeTree {
   // must cover the row.
   bool CoversRow(const kernel::CodeLengths& lengths) const;
   void ExtendBounds(const kernel::CodeLengths& lengths);
-  // Second, FindLeaf chooses the leaf. It changes nothing.
-  TreeNode& FindLeaf(const uint32_t* codes, float tolerance);
+  // Second, FindLeaf chooses the leaf. It changes nothing. `cone` is kNoCone unless the tree has cones.
+  TreeNode& FindLeaf(const uint32_t* codes, float tolerance, uint32_t cone);
   // Third, the row is appended, concurrently with rows of other leaves. RefreshNodes and the rebuilds that it
   // requests must then precede any other use.
   void InsertRow(TreeNode& leaf, TreeRow row, const uint32_t* codes) {
@@ -81,6 +83,7 @@ class CodeTree {
   const float scale_;
   const RowFeatures variance_weights_;
   RowLocator& locator_;
+  const std::shared_ptr<const ConeSet> cones_;
   kernel::LevelValues max_errors_ = {};
   float max_squared_code_length_ = 0;
   TreeNode root_;

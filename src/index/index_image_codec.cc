@@ -24,14 +24,21 @@ void TransferBlock(auto& stream, auto& block) {
   stream.TransferArray(codes);
 }
 
+// The splits between cones exist from the tree's construction on.
 void CreateChildren(TreeNode& node) {
+  if (!node.IsLeaf()) return;
   node.children = {std::make_unique<TreeNode>(), std::make_unique<TreeNode>()};
-  for (const auto& child : node.children) child->parent = &node;
+  for (const auto& child : node.children) {
+    child->parent = &node;
+    child->cone = node.cone;
+  }
 }
 
 void WriteTreeTop(const TreeNode& node, size_t subtree_row_count, IndexImageCodec::SubtreeAddress& address,
                   IndexImageCodec::Outline& outline, ImageOutput& output) {
-  const bool is_subtree = node.IsLeaf() || node.row_count <= subtree_row_count;
+  // A subtree may be replaced with an empty leaf, so it must not span several cones.
+  const bool is_subtree =
+      node.IsLeaf() || (node.row_count <= subtree_row_count && node.split.axis != kConeSplitAxis);
   output.TransferValues(is_subtree);
   if (is_subtree) return outline.subtrees.push_back(address);
   TransferSplit(output, node.split);
@@ -51,8 +58,9 @@ void ReadTreeTop(CodeTree& tree, TreeNode& node, std::vector<IndexImageCodec::Su
 }
 
 void WriteNode(const TreeNode& node, ImageOutput& output) {
-  [[maybe_unused]] const auto& [box, row_count, parent, is_stale, has_unsorted_leaf, split, children, blocks,
-                                leaf_index, end_position, changed_row_count, wasted_pair_count] = node;
+  [[maybe_unused]] const auto& [box, row_count, parent, cone, is_stale, has_unsorted_leaf, split, children,
+                                blocks, leaf_index, end_position, changed_row_count, wasted_pair_count] =
+      node;
   output.TransferValues(node.IsLeaf());
   if (!node.IsLeaf()) {
     TransferSplit(output, split);
@@ -115,10 +123,17 @@ void IndexImageCodec::TransferTransform(auto& stream, auto& transform) {
 
 void IndexImageCodec::TransferCellEncoding(auto& stream, auto& cell) {
   [[maybe_unused]] auto& [center, max_distance, base_scale, reference_tolerance, has_sample,
-                          is_rotation_tested, rotation, trees, radius, max_tolerance, row_count] = cell;
+                          is_rotation_tested, rotation, cones, suits_cones, trees, radius, max_tolerance,
+                          row_count] = cell;
   bool has_rotation = rotation.has_value();
   stream.TransferVector(center);
-  stream.TransferValues(max_distance, base_scale, reference_tolerance, has_rotation);
+  stream.TransferValues(max_distance, base_scale, reference_tolerance, has_rotation, suits_cones);
+  std::vector<float> axes;
+  if (cones) axes.assign(cones->GetAxes().begin(), cones->GetAxes().end());
+  stream.TransferVector(axes);
+  if constexpr (std::remove_reference_t<decltype(stream)>::kIsReading) {
+    if (!axes.empty()) cones = std::make_shared<ConeSet>(center.size(), std::move(axes));
+  }
   if (!has_rotation) return;
   if constexpr (std::remove_reference_t<decltype(stream)>::kIsReading) rotation = CellRotation();
   auto& [width, box_variances, input_factor, output_factor] = *rotation;
@@ -164,7 +179,7 @@ IndexImageCodec::Outline IndexImageCodec::WriteOutline(const CodeIndex& codes, s
     output.TransferValues(cell.has_sample, cell.is_rotation_tested, cell.trees.size());
     SubtreeAddress address{index++, HashCell(cell)};
     for (const auto& [key, tree] : cell.trees) {
-      [[maybe_unused]] const auto& [shape, limits, scale, variance_weights, locator, max_errors,
+      [[maybe_unused]] const auto& [shape, limits, scale, variance_weights, locator, cones, max_errors,
                                     max_squared_code_length, root] = tree;
       output.TransferValues(key, scale, variance_weights);
       address.key = key;
@@ -200,9 +215,11 @@ std::vector<IndexImageCodec::SubtreeTarget> IndexImageCodec::ReadOutline(CodeInd
       const auto scale = input.TakeValue<float>();
       CodeTree& tree = cell.trees
                            .try_emplace(key, transform.GetShape(), codes.options_.kernel->row_limits, scale,
-                                        input.TakeValue<RowFeatures>(), *codes.locator_)
+                                        input.TakeValue<RowFeatures>(), *codes.locator_, cell.GetCones(key))
                            .first->second;
-      codes.locator_->UnregisterLeaf(tree.root_);
+      if (!tree.cones_) codes.locator_->UnregisterLeaf(tree.root_);
+      for (uint32_t cone = 0; tree.cones_ && cone < tree.cones_->GetCount(); ++cone)
+        codes.locator_->UnregisterLeaf(FindConeRoot(tree.root_, cone));
       ReadTreeTop(tree, tree.root_, targets, input);
     }
   }
@@ -218,10 +235,13 @@ size_t IndexImageCodec::WriteSubtrees(const CodeIndex& codes, const Outline& out
   if (codes.generation_ && HashTransform(codes.generation_->GetTransform()) == outline.transform_hash)
     cells = codes.generation_->GetCellSet().GetCells();
   size_t index = first;
+  std::vector<uint64_t> cell_hashes(cells.size());
   for (; index < outline.subtrees.size() && output.GetBytes().size() < min_bytes; ++index) {
     const SubtreeAddress& address = outline.subtrees[index];
     const CodeTree* tree = nullptr;
-    if (address.cell < cells.size() && HashCell(cells[address.cell]) == address.cell_hash) {
+    if (address.cell < cells.size() && cell_hashes[address.cell] == 0)
+      cell_hashes[address.cell] = HashCell(cells[address.cell]);
+    if (address.cell < cells.size() && cell_hashes[address.cell] == address.cell_hash) {
       const auto& trees = cells[address.cell].trees;
       if (const auto entry = trees.find(address.key); entry != trees.end()) tree = &entry->second;
     }

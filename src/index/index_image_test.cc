@@ -40,7 +40,8 @@ Entries ListEntries(const auto& index) {
 
 std::string EncodeLabel(const std::string& label) { return static_cast<char>(label.size()) + label; }
 
-class IndexImageTest : public testing::TestWithParam<Metric> {
+// The flag gives the indexes cones instead of separate cells.
+class IndexImageTest : public testing::TestWithParam<std::tuple<Metric, bool>> {
  protected:
   IndexImageTest() { cache_.SetBudget(300'000); }
 
@@ -152,8 +153,13 @@ class IndexImageTest : public testing::TestWithParam<Metric> {
     EXPECT_TRUE(JoinQueries(*loaded_) == JoinQueries(saved_));
   }
 
-  const Space space_{kDimension, GetParam()};
+  const Space space_{kDimension, std::get<0>(GetParam())};
+  const bool has_cones_ = std::get<1>(GetParam());
   const IndexTuning tuning_{.min_rows_per_component = 16,
+                            .rows_per_cone = 100,
+                            .min_cone_count = has_cones_ ? 1 : IndexTuning().min_cone_count,
+                            .max_box_fraction_for_cones = 1,
+                            .min_cone_cosine = -1,
                             .max_turnover = 1,
                             .migrated_rows_per_thread = 50,
                             .category_prefix = "lang:",
@@ -161,7 +167,7 @@ class IndexImageTest : public testing::TestWithParam<Metric> {
   ThreadPool pool_{3};
   row_store::RowCache cache_{std::make_unique<row_store::MemoryScratchFile>(), 4096};
   std::mt19937_64 random_{1};
-  VectorGenerator generator_{kClusters, kDimension, 1};
+  VectorGenerator generator_{kClusters, kDimension, 1, has_cones_ ? 3000U : 16U};
   const std::vector<uint64_t> query_ids_ = CreateIds(1000);
   const std::vector<float> queries_ = generator_.DrawVectors(query_ids_.size());
   const std::array<Tag, 2> query_filters_{Tag(), Tag('\0' + EncodeLabel("lang:1"))};
@@ -178,7 +184,9 @@ TEST_P(IndexImageTest, EmptyIndexesLoad) {
 }
 
 TEST_P(IndexImageTest, UnchangedIndexesLoadWithAllCodes) {
+  const uint64_t old_count = GetProbeCounts()["cones_trained"];
   CommitRound(20'000, /*publishes=*/true);
+  ASSERT_EQ(GetProbeCounts()["cones_trained"] > old_count, has_cones_);
   CommitRound(1000, /*publishes=*/false);
   ASSERT_GT(saved_.balls.GetExtraCopyCount(), 0);
   WriteImage();
@@ -256,8 +264,9 @@ TEST_P(IndexImageTest, WriterGivesUpIfRowsChangeFasterThanItWrites) {
   EXPECT_THROW(write_beside_rounds(), Error);
 }
 
-INSTANTIATE_TEST_SUITE_P(Metrics, IndexImageTest,
-                         testing::Values(Metric::kL2, Metric::kInnerProduct, Metric::kCosine));
+INSTANTIATE_TEST_SUITE_P(
+    Metrics, IndexImageTest,
+    testing::Combine(testing::Values(Metric::kL2, Metric::kInnerProduct, Metric::kCosine), testing::Bool()));
 
 }  // namespace
 }  // namespace snapknn::index::index_image_test

@@ -58,10 +58,10 @@ void FillIndex(size_t row_count, Insert insert, Remove remove) {
 }
 
 void CheckJoin(Space space, Shape shape, size_t user_count, size_t item_count, uint64_t seed,
-               const IndexTuning& tuning = {}) {
+               const IndexTuning& tuning = {}, size_t center_count = 16) {
   constexpr uint32_t kLimit = 12;
   const size_t dimension = space.dimension;
-  VectorGenerator generator(shape, dimension, seed);
+  VectorGenerator generator(shape, dimension, seed, center_count);
   const std::vector<float> items = generator.DrawVectors(item_count);
   const std::vector<float> users = generator.DrawVectors(user_count);
   const std::vector<uint64_t> item_ids = CreateIds(item_count);
@@ -147,6 +147,32 @@ TEST_P(JoinTest, EqualsBruteForceInRotatedCells) {
   EXPECT_GT(GetProbeCounts()["cell_rotated"], initial_count);
 }
 
+// Any index with rows in its background cell gets cones.
+IndexTuning CreateConeTuning(size_t rows_per_cone) {
+  return {.rows_per_cone = rows_per_cone,
+          .min_cone_count = 1,
+          .max_box_fraction_for_cones = 1,
+          .min_cone_cosine = -1};
+}
+
+// There are more groups than the fit may create cells, so they stay in the background cell.
+TEST_P(JoinTest, EqualsBruteForceInCones) {
+  const auto [metric, shape] = GetParam();
+  auto initial_counts = GetProbeCounts();
+  uint64_t seed = shape;
+  for (const uint32_t dimension : {2, 17, 256}) {
+    SCOPED_TRACE(dimension);
+    CheckJoin({dimension, metric}, static_cast<Shape>(shape), 300, 300, ++seed, CreateConeTuning(8), 100);
+  }
+  // Enough queries in both directions for classes of slack, and few enough cones for full blocks.
+  CheckJoin({64, metric}, static_cast<Shape>(shape), 1700, 1700, ++seed, CreateConeTuning(32), 60);
+  EXPECT_GT(GetProbeCounts()["cones_trained"], initial_counts["cones_trained"]);
+  // The margins of these shapes may be so wide that the planner never prefers the tail bound.
+  if (shape == kSubnormal || shape == kLargeOffset || shape == kUnevenNorms) return;
+  for (const char* probe : {"queries_classified_by_slack", "tail_bound"})
+    EXPECT_GT(GetProbeCounts()[probe], initial_counts[probe]) << probe;
+}
+
 // Tiles pay only for blocks that many queries reach.
 TEST(JoinTileTest, UsesTilesForLargeBatchesAndReleasesThem) {
   const Space space{64, Metric::kL2};
@@ -203,11 +229,11 @@ class ChangingRows {
   uint64_t next_id_ = 0;
 };
 
-void CheckJoinWhileRowsChange(Metric metric, int shape, const IndexTuning& tuning) {
+void CheckJoinWhileRowsChange(Metric metric, int shape, const IndexTuning& tuning, size_t center_count = 16) {
   constexpr uint32_t kLimit = 5;
   constexpr size_t kProbeCount = 20;
   const Space space{20, metric};
-  VectorGenerator generator(static_cast<Shape>(shape), space.dimension, shape);
+  VectorGenerator generator(static_cast<Shape>(shape), space.dimension, shape, center_count);
   const kernel::FilterKernel& kernel =
       kernel::ListTestedKernels()[shape % kernel::ListTestedKernels().size()];
   ParallelRunner runner;
@@ -264,6 +290,16 @@ TEST_P(JoinTest, EqualsBruteForceDuringRefits) {
       std::get<0>(GetParam()), std::get<1>(GetParam()),
       {.min_rows_per_component = 4, .max_turnover = 0.01, .migrated_rows_per_thread = 400});
   EXPECT_GT(GetProbeCounts()["join_during_refit"], initial_count + 10);
+}
+
+TEST_P(JoinTest, EqualsBruteForceWhileConesChange) {
+  const uint64_t initial_count = GetProbeCounts()["cones_trained"];
+  IndexTuning tuning = CreateConeTuning(std::get<1>(GetParam()) % 2 == 0 ? 40 : 1400);
+  tuning.migrated_rows_per_thread = 400;
+  CheckJoinWhileRowsChange(std::get<0>(GetParam()), std::get<1>(GetParam()), tuning, 300);
+  // Most rows of this shape are so short that they form one separate cell.
+  if (GetParam() == std::tuple(Metric::kL2, kUnevenNorms)) return;
+  EXPECT_GT(GetProbeCounts()["cones_trained"], initial_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(AllShapes, JoinTest,

@@ -90,6 +90,17 @@ class QueryChunk {
     test.query_stride = capacity_;
     return test;
   }
+  // Returns whether so few queries touch fewer cache lines with CreateSparseBlockTest.
+  bool IsSparseList(size_t query_count, size_t level) const {
+    constexpr size_t kWordsPerCacheLine = 16;
+    return kWordsPerCacheLine * query_count < shape_.GetWordCount(level) * batch_indices_.size();
+  }
+  kernel::CodeTest CreateSparseBlockTest(const CodeBlock& block, const float* row_tolerances,
+                                         float extra_reach, size_t level) const {
+    kernel::CodeTest test = CreateStripTest(block, row_tolerances, extra_reach, level);
+    test.block_query_step = std::exchange(test.query_stride, 1);
+    return test;
+  }
   kernel::FineCodes GetFineCodes() const {
     return {fine_codes_.data(), fine_scale_, offset_products_.data()};
   }

@@ -32,27 +32,43 @@ std::vector<RowInserter::DeferredRow> RowInserter::EncodeRows(std::span<const Ro
       StoredRows(table_, rows, transform_.GetSpace(), transform_.GetRowKind()).MapRows(transform_);
   const std::vector<uint32_t> labels = cell_set_.AssignRows(points.points);
   std::vector<DeferredRow> deferred_rows;
+  std::vector<size_t> cone_indices;
   ResidualBuffer buffer;
   for (size_t offset = 0, index = first; offset < rows.size(); ++offset, ++index) {
     const RowId row = rows[offset];
     Cell& cell = cell_set_.GetCells()[labels[offset]];
     const kernel::Residual residual =
         cell.ComputeResidual(shape, &points.points[offset * shape.GetWidth()], buffer);
-    const kernel::ResidualExtent extent = kernel::MeasureResidual(residual, limits_);
+    const kernel::ResidualExtent extent = kernel::MeasureResidual(residual, kernel_.row_limits);
     TreeKey key{cell.has_sample && MixBits(row + 1) % kRowsPerSampleRow == 0, 0};
     float scale = cell.base_scale;
     for (; scale < extent.min_scale; scale *= 2) ++key.scale_exponent;
     const kernel::CodeLengths lengths = kernel::QuantizeRow(residual, scale, GetCodes(index));
     const auto error = static_cast<uint8_t>(lengths.errors.back() / GetErrorUnit(shape) + 1);
-    encoded_rows_[index].row = {row, points.tolerances[offset], table_.GetViews(row), error};
+    encoded_rows_[index] = {.row = {row, points.tolerances[offset], table_.GetViews(row), error},
+                            .cone = kNoCone};
+    if (cell.GetCones(key)) cone_indices.push_back(index);
     distances_[index] = extent.length;
     if (const auto tree = cell.trees.find(key); tree != cell.trees.end() && tree->second.CoversRow(lengths)) {
-      AssignLeaf(index, tree->second);
+      encoded_rows_[index].tree = &tree->second;
     } else {
       deferred_rows.push_back({index, &cell, key, lengths});
     }
   }
+  if (!cone_indices.empty()) AssignCones(cone_indices);
+  for (size_t index = first; index < first + rows.size(); ++index) {
+    if (encoded_rows_[index].tree != nullptr) AssignLeaf(index, *encoded_rows_[index].tree);
+  }
   return deferred_rows;
+}
+
+void RowInserter::AssignCones(std::span<const size_t> indices) {
+  std::vector<uint32_t> codes;
+  for (const size_t index : indices)
+    codes.insert(codes.end(), GetCodes(index), GetCodes(index) + transform_.GetShape().GetWordCount());
+  const std::vector<uint32_t> cones = cell_set_.GetCells().front().cones->AssignRows(kernel_, codes);
+  for (size_t position = 0; position < indices.size(); ++position)
+    encoded_rows_[indices[position]].cone = cones[position];
 }
 
 void RowInserter::AssignDeferredRow(const DeferredRow& row) {
@@ -60,9 +76,10 @@ void RowInserter::AssignDeferredRow(const DeferredRow& row) {
   if (!trees.contains(row.key)) {
     const std::optional<CellRotation>& rotation = row.cell->rotation;
     trees.try_emplace(
-        row.key, transform_.GetShape(), limits_, std::ldexp(row.cell->base_scale, row.key.scale_exponent),
+        row.key, transform_.GetShape(), kernel_.row_limits,
+        std::ldexp(row.cell->base_scale, row.key.scale_exponent),
         ComputeVarianceWeights(rotation ? rotation->GetBoxVariances() : transform_.GetBoxVariances()),
-        locator_);
+        locator_, row.cell->GetCones(row.key));
   }
   CodeTree& tree = trees.at(row.key);
   tree.ExtendBounds(row.lengths);
@@ -72,7 +89,7 @@ void RowInserter::AssignDeferredRow(const DeferredRow& row) {
 void RowInserter::AssignLeaf(size_t index, CodeTree& tree) {
   EncodedRow& encoded = encoded_rows_[index];
   encoded.tree = &tree;
-  encoded.leaf = &tree.FindLeaf(GetCodes(index), encoded.row.tolerance);
+  encoded.leaf = &tree.FindLeaf(GetCodes(index), encoded.row.tolerance, encoded.cone);
   encoded.leaf_index = encoded.leaf->leaf_index;
 }
 

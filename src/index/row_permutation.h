@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/golden_stride.h"
+#include "base/scheduling.h"
 #include "index/row_table.h"
 
 namespace snapknn::index {
@@ -27,5 +28,16 @@ class RowPermutation {
   size_t stride_;
   size_t position_ = 0;
 };
+
+// Returns `sample_size` live rows in ascending order. The table must have that many.
+inline std::vector<RowId> SampleLiveRows(const RowTable& table, size_t sample_size) {
+  std::vector<RowId> rows;
+  for (RowPermutation candidates(table.GetStore().GetRowIdLimit(), 1); rows.size() < sample_size;) {
+    CountIterationAndYield();
+    if (const RowId row = candidates.TakeRow(); table.IsLive(row)) rows.push_back(row);
+  }
+  std::ranges::sort(rows);
+  return rows;
+}
 
 }  // namespace snapknn::index

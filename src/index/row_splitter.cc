@@ -8,11 +8,31 @@
 
 namespace snapknn::index {
 
-RowFeatures GetRowFeatures(const uint32_t* codes, float tolerance) {
-  RowFeatures features;
+RowFeatures GetRowFeatures(const uint32_t* codes, float tolerance, const ConeSet* cones, uint32_t cone) {
+  RowFeatures features = {};
   std::copy_n(reinterpret_cast<const int8_t*>(codes), kernel::kBoxWidth, features.begin());
+  if (cones != nullptr) std::ranges::copy(cones->ProjectCodes(cone, codes), &features[kernel::kBoxWidth]);
   features.back() = tolerance;
   return features;
+}
+
+kernel::BoundingBox CreateRowBox(const RowFeatures& features, float scale, float error,
+                                 const ConeSet* cones) {
+  kernel::BoundingBox box{.max_tolerance = features.back()};
+  // Each coordinate is within half a code of its code, apart from rounding.
+  for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
+    box.lower[axis] = (features[axis] - 0.51F) * scale;
+    box.upper[axis] = (features[axis] + 0.51F) * scale;
+  }
+  if (cones == nullptr) return box;
+  const float* point = &features[kernel::kBoxWidth];
+  // The second term covers the rounding of this row's ConePoint, and that of a query of the same length.
+  const float margin = error + 2 * cones->GetRoundingBound() * (std::abs(point[0]) + point[1] + error);
+  for (size_t axis = 0; axis < kernel::kConeWidth; ++axis) {
+    box.cone_lower[axis] = (point[axis] - margin) * scale;
+    box.cone_upper[axis] = (point[axis] + margin) * scale;
+  }
+  return box;
 }
 
 RowFeatures ComputeVarianceWeights(const std::array<float, kernel::kBoxWidth>& query_variances) {
@@ -21,6 +41,9 @@ RowFeatures ComputeVarianceWeights(const std::array<float, kernel::kBoxWidth>& q
   RowFeatures weights;
   std::ranges::transform(query_variances, weights.begin(),
                          [&](float variance) { return std::pow(variance / mean, kExponent); });
+  // A query's offset from a cone's box is many times that along one coordinate.
+  constexpr ConePoint kConeWeights = {100, 30};
+  std::ranges::copy(kConeWeights, &weights[kernel::kBoxWidth]);
   weights.back() = 1;
   return weights;
 }

@@ -5,10 +5,13 @@
 
 namespace snapknn::index {
 
-// A row's codes in the coordinates of the bounding box, followed by its tolerance.
-using RowFeatures = std::array<float, kernel::kBoxWidth + 1>;
+// A row's codes in the coordinates of the bounding box, followed by its ConePoint and its tolerance.
+using RowFeatures = std::array<float, kernel::kBoxWidth + kernel::kConeWidth + 1>;
 
-RowFeatures GetRowFeatures(const uint32_t* codes, float tolerance);
+// `cones` is null if the row's tree has none.
+RowFeatures GetRowFeatures(const uint32_t* codes, float tolerance, const ConeSet* cones, uint32_t cone);
+// Returns a box around a row whose residual is within `error` codes of its codes.
+kernel::BoundingBox CreateRowBox(const RowFeatures& features, float scale, float error, const ConeSet* cones);
 
 // A box's width costs pruning in proportion to a query's offset along that axis. The returned weights
 // therefore give the narrowest boxes to the axes along which the queries vary most.

@@ -10,6 +10,8 @@ kernel::BoundingBox CreateEmptyBox() {
   kernel::BoundingBox box{.max_tolerance = -kInfinity};
   std::ranges::fill(box.lower, kInfinity);
   std::ranges::fill(box.upper, -kInfinity);
+  std::ranges::fill(box.cone_lower, kInfinity);
+  std::ranges::fill(box.cone_upper, -kInfinity);
   return box;
 }
 
@@ -18,6 +20,10 @@ void ExtendBox(kernel::BoundingBox& box, const kernel::BoundingBox& other) {
   for (size_t axis = 0; axis < kernel::kBoxWidth; ++axis) {
     result.lower[axis] = std::min(box.lower[axis], other.lower[axis]);
     result.upper[axis] = std::max(box.upper[axis], other.upper[axis]);
+  }
+  for (size_t axis = 0; axis < kernel::kConeWidth; ++axis) {
+    result.cone_lower[axis] = std::min(box.cone_lower[axis], other.cone_lower[axis]);
+    result.cone_upper[axis] = std::max(box.cone_upper[axis], other.cone_upper[axis]);
   }
   box = result;
 }
@@ -60,6 +66,20 @@ void TreeNode::RecordScan(size_t query_count) const {
   constexpr uint64_t kPairsPerSortedRow = 2000;
   const uint64_t pair_count = query_count * changed_row_count;
   if (pair_count > 0 && (wasted_pair_count += pair_count) > kPairsPerSortedRow * row_count) MarkUnsorted();
+}
+
+void SplitIntoCones(TreeNode& node, uint32_t first, uint32_t end) {
+  if (end - first == 1) {
+    node.cone = first;
+    return;
+  }
+  const uint32_t bounds[] = {first, (first + end) / 2, end};
+  node.split = {kConeSplitAxis, static_cast<float>(bounds[1])};
+  for (size_t side = 0; side < 2; ++side) {
+    node.children[side] = std::make_unique<TreeNode>();
+    node.children[side]->parent = &node;
+    SplitIntoCones(*node.children[side], bounds[side], bounds[side + 1]);
+  }
 }
 
 void RowLocator::RegisterLeaf(TreeNode& leaf) {

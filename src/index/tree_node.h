@@ -7,6 +7,7 @@
 #include "base/mutex.h"
 #include "base/parallel.h"
 #include "index/aligned_vector.h"
+#include "index/cone_set.h"
 #include "index/row_table.h"
 #include "kernel/filter.h"
 
@@ -41,6 +42,10 @@ struct Split {
   float value;
 };
 
+// A split with this axis compares a row's cone with its value. Such splits are above all others, and never
+// change.
+constexpr size_t kConeSplitAxis = SIZE_MAX;
+
 // A removal from a leaf leaves a hole and an insertion appends, until the leaf is built again.
 struct TreeNode {
   bool IsLeaf() const { return children[0] == nullptr; }
@@ -55,6 +60,7 @@ struct TreeNode {
   kernel::BoundingBox box = CreateEmptyBox();
   size_t row_count = 0;
   TreeNode* parent = nullptr;
+  uint32_t cone = kNoCone;  // All rows below the node belong to this cone.
   // These flags lead from the root to the leaves that need work, so that no step walks the whole tree. A
   // stale node's subtree has changed since CodeTree::RefreshNodes. An unsorted leaf's changes have cost as
   // much scan time or memory as a rebuild is worth.
@@ -73,6 +79,16 @@ struct TreeNode {
   // Scans have paired a query with a hole or an appended row this many times.
   mutable std::atomic<uint64_t> wasted_pair_count = 0;
 };
+
+// Turns an empty, unregistered leaf into a subtree with such a leaf for each cone from `first` to `end`.
+void SplitIntoCones(TreeNode& node, uint32_t first, uint32_t end);
+// Returns the node with all rows of `cone`, which is `root` if the tree has no cones.
+inline TreeNode& FindConeRoot(TreeNode& root, uint32_t cone) {
+  TreeNode* node = &root;
+  while (node->cone != cone)
+    node = node->children[static_cast<float>(cone) < node->split.value ? 0 : 1].get();
+  return *node;
+}
 
 // Finds the leaf and the column of each indexed row, for all trees of an index.
 class RowLocator {

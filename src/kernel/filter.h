@@ -17,6 +17,11 @@ constexpr size_t kCodesPerWord = 4;
 // A bounding box covers this many leading coordinates.
 constexpr size_t kBoxWidth = 8;
 constexpr size_t kBoxWordCount = kBoxWidth / kCodesPerWord;
+// A point has two coordinates relative to a cone: its position along the axis, and its distance from it.
+constexpr size_t kConeWidth = 2;
+// The codes of a cone's axis have this length before their rounding, which is within any kernel's row limits.
+constexpr float kAxisLength = 90;
+constexpr size_t kMaxAxisCount = 4096;
 // One factor of the 8-bit product is unsigned, so either the rows' or the queries' codes get this offset.
 constexpr uint8_t kCodeOffset = 128;
 constexpr uint32_t kWordOffset = kCodeOffset * 0x01010101U;
@@ -40,6 +45,9 @@ struct BoundingBox {
   float lower[kBoxWidth];
   float upper[kBoxWidth];
   float max_tolerance;
+  // If the rows belong to one cone, this is their extent in its coordinates.
+  float cone_lower[kConeWidth];
+  float cone_upper[kConeWidth];
 };
 
 // A query passes if its squared distance to the box is at most its tolerance plus tolerance_factor times the
@@ -52,6 +60,17 @@ struct BoxTest {
   size_t query_count;
   float query_scale;
   float tolerance_factor;
+  // Unless these columns are null, a query must also pass with its squared distance in the cone's
+  // coordinates, which is first multiplied by cone_factor.
+  const float* cone_coordinates[kConeWidth] = {};
+  float cone_factor = 1;
+};
+
+// The codes of at most kMaxAxisCount axes, in whole blocks. Their layout is [block][word][kBlockRowCount].
+struct AxisSearch {
+  const uint32_t* axis_codes;
+  size_t axis_count;
+  size_t word_count;  // This is at most 64.
 };
 
 // A pair passes if dot(query codes, row codes) + row bias > query threshold over the first `word_count`
@@ -72,6 +91,9 @@ struct CodeTest {
   float tolerance_offset;
   float squared_row_scale;
   float product_scale;
+  // filter_block multiplies a query's index by this. With a query_stride of 1, it thus takes the layout
+  // [query][word], which has fewer cache misses if a list has few of the queries.
+  size_t block_query_step = 1;
 };
 
 // The fine codes of a query are the rounding errors of its codes, divided by `scale` and rounded again. Their
@@ -118,6 +140,15 @@ struct FilterKernel {
   // the layout [query][word]. A row's bias is only tolerance_factor times its tolerance, and must not exceed
   // kMaxThreshold.
   size_t (*collect_pairs)(const CodeTest& test, QueryList list, uint32_t* pairs);
+  // Works like filter_by_box for a test with cone coordinates, but divides the queries by their slack: their
+  // tolerance plus the box's, less their squared distance in the cone. A query goes to the last list whose
+  // minimum it reaches. `min_slacks` ascends from 0.
+  void (*classify_by_box)(const BoxTest& test, const BoundingBox& box, const float* min_slacks,
+                          size_t list_count, QueryList* lists);
+  // Writes for each row the last of the axes with the largest dot product. `row_codes` has the layout
+  // [row][word], and no offset.
+  void (*find_nearest_axes)(const AxisSearch& search, const uint32_t* row_codes, size_t row_count,
+                            uint32_t* axes);
   // These are null unless the CPU multiplies matrix tiles. The first works like filter_block, but needs the
   // layout [query][word]. It reads word_count words per query, rounded up to kTileWordCount, and ignores the
   // excess. A thread calls the second after a scan.

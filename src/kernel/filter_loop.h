@@ -79,8 +79,17 @@ template <typename Isa>
 class FilterLoops {
  public:
   static FilterKernel CreateKernel(const char* name) {
-    return {name,        Isa::kRowLimits, Isa::kQueryLimits, Isa::kHasUnsignedRows,           FilterByBox,
-            FilterBlock, FilterStrip,     EstimatePairs<>,   PairCollector<Isa>::CollectPairs};
+    return {name,
+            Isa::kRowLimits,
+            Isa::kQueryLimits,
+            Isa::kHasUnsignedRows,
+            FilterByBox,
+            FilterBlock,
+            FilterStrip,
+            EstimatePairs<>,
+            PairCollector<Isa>::CollectPairs,
+            ClassifyByBox,
+            FindNearestAxes};
   }
 
  private:
@@ -93,6 +102,7 @@ class FilterLoops {
   static constexpr size_t kLanesPerStrip = kLaneCount / kStripCount;
   // As a template argument, this value means that the word count is known only at run time.
   static constexpr size_t kAnyWordCount = 0;
+  static constexpr int32_t kRows[kStripRowCount] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
   // The rows of a block or a strip, prepared for any number of queries.
   template <size_t kColumnCount, size_t kWordCount>
@@ -169,16 +179,29 @@ class FilterLoops {
       words[word] = Bytes(FillLanes(static_cast<uint32_t>(__builtin_bit_cast(uint64_t, codes) >> 32 * word)));
   }
 
-  static size_t FilterByBox(const BoxTest& input, const BoundingBox& box, uint32_t* indices) {
-    const BoxTest test = input;
+  [[gnu::always_inline]] static Floats MeasureConeDistances(const BoxTest& test, const BoundingBox& box,
+                                                            size_t first) {
+    Floats squares[kConeWidth];
+#pragma unroll
+    for (size_t axis = 0; axis < kConeWidth; ++axis) {
+      const auto values = LoadVector<Floats>(test.cone_coordinates[axis] + first);
+      Floats nearest = values > box.cone_lower[axis] ? values : FillLanes(box.cone_lower[axis]);
+      nearest = nearest < box.cone_upper[axis] ? nearest : FillLanes(box.cone_upper[axis]);
+      squares[axis] = (values - nearest) * (values - nearest);
+    }
+    return (squares[0] + squares[1]) * test.cone_factor;
+  }
+
+  // Calls visit(index of the first query, sums of the tolerances, squared distances to the box in its leading
+  // coordinates) for each vector of queries.
+  [[gnu::always_inline]] static void VisitBoxDistances(const BoxTest& test, const BoundingBox& box,
+                                                       const auto& visit) {
     Bytes lower[kBoxWordCount];
     Bytes upper[kBoxWordCount];
     EncodeCorner(box.lower, test.query_scale, -1, lower);
     EncodeCorner(box.upper, test.query_scale, 1, upper);
     const float row_tolerance = test.tolerance_factor * box.max_tolerance;
     const float squared_scale = test.query_scale * test.query_scale;
-    // A separate pass lists the queries, so that no vector instruction waits for a mask.
-    uint16_t masks[kMaxListSize / kLaneCount];
     for (size_t first = 0; first < test.query_count; first += kLaneCount) {
       Ints sums{};
 #pragma unroll
@@ -189,14 +212,50 @@ class FilterLoops {
         // The second factor is signed. Its limit, like an overflow of 16-bit sums, only lowers the result.
         sums = Isa::AddProducts(sums, Ints(gaps), Ints(__builtin_elementwise_min(gaps, Bytes{} + 127)));
       }
-      const Floats distances = __builtin_convertvector(Isa::FinishSums(sums, Ints{}), Floats) * squared_scale;
-      masks[first / kLaneCount] =
-          Isa::CompareAtLeast(LoadVector<Floats>(test.query_tolerances + first) + row_tolerance, distances);
+      visit(first, LoadVector<Floats>(test.query_tolerances + first) + row_tolerance,
+            __builtin_convertvector(Isa::FinishSums(sums, Ints{}), Floats) * squared_scale);
     }
+  }
+
+  static size_t FilterByBox(const BoxTest& input, const BoundingBox& box, uint32_t* indices) {
+    if (input.cone_coordinates[0] != nullptr) {
+      constexpr float kMinSlack = 0;
+      QueryList list{indices, 0};
+      ClassifyByBox(input, box, &kMinSlack, 1, &list);
+      return list.size;
+    }
+    const BoxTest test = input;
+    // A separate pass lists the queries, so that no vector instruction waits for a mask.
+    uint16_t masks[kMaxListSize / kLaneCount];
+    VisitBoxDistances(test, box, [&](size_t first, Floats tolerances, Floats distances) {
+      masks[first / kLaneCount] = Isa::CompareAtLeast(tolerances, distances);
+    });
     return CompressValues(test.query_count, indices, [&](size_t first, Ints& values) {
       values = LoadVector<Ints>(test.query_indices + first);
       return masks[first / kLaneCount];
     });
+  }
+
+  static void ClassifyByBox(const BoxTest& input, const BoundingBox& input_box, const float* min_slacks,
+                            size_t list_count, QueryList* lists) {
+    const BoxTest test = input;
+    const BoundingBox box = input_box;
+    Floats slacks[kMaxListSize / kLaneCount];
+    VisitBoxDistances(test, box, [&](size_t first, Floats tolerances, Floats distances) {
+      const Floats cone_slacks = tolerances - MeasureConeDistances(test, box, first);
+      slacks[first / kLaneCount] = tolerances >= distances ? cone_slacks : FillLanes(-1.0F);
+    });
+    for (size_t list = 0; list < list_count; ++list) {
+      const Floats lower = FillLanes(min_slacks[list]);
+      // No slack reaches NaN.
+      const Floats upper = FillLanes(list + 1 < list_count ? min_slacks[list + 1] : __builtin_nanf(""));
+      lists[list].size =
+          CompressValues(test.query_count, lists[list].indices, [&](size_t first, Ints& values) {
+            values = LoadVector<Ints>(test.query_indices + first);
+            const Floats lanes = slacks[first / kLaneCount];
+            return Isa::CompareAtLeast(lanes, lower) & ~Isa::CompareAtLeast(lanes, upper);
+          });
+    }
   }
 
   // Returns a column of the block's rows, whose values start at `rows`. The columns of a strip are
@@ -282,7 +341,8 @@ class FilterLoops {
     const uint32_t* query_codes[kTileSize];
 #pragma unroll
     for (size_t query = 0; query < kTileSize; ++query)
-      query_codes[query] = test.query_codes + indices[query] * (rows.kIsStrip ? test.query_stride : 1);
+      query_codes[query] =
+          test.query_codes + indices[query] * (rows.kIsStrip ? test.query_stride : test.block_query_step);
     Ints maxima[kTileSize];
     MultiplyTile(test, query_codes, rows, [&](size_t query, size_t column, Ints sums) {
       maxima[query] = column == 0 ? sums : __builtin_elementwise_max(maxima[query], sums);
@@ -368,7 +428,6 @@ class FilterLoops {
     // The default dimension has 16 words.
     if (kWordCount == kAnyWordCount && input.word_count == 16)
       return EstimatePairs<16>(input, fine_input, strip, list, output);
-    static constexpr int32_t kRows[kStripRowCount] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
     const CodeTest test = input;
     const FineCodes fine_codes = fine_input;
     const size_t first_row = strip * kStripRowCount;
@@ -399,6 +458,61 @@ class FilterLoops {
       }
     }
     return size;
+  }
+
+  static void FindNearestAxes(const AxisSearch& search, const uint32_t* row_codes, size_t row_count,
+                              uint32_t* axes) {
+    constexpr size_t kStep = Isa::kTileColumnCount;
+    constexpr size_t kSumCount = Isa::kTileSize * kStep;
+    const size_t word_count = search.word_count;
+    const auto get_column = [&](size_t axis) {
+      return search.axis_codes + axis / kBlockRowCount * word_count * kBlockRowCount + axis % kBlockRowCount;
+    };
+    // The rows get kCodeOffset, which the start values cancel.
+    Ints starts[kMaxAxisCount / kLaneCount];
+    for (size_t axis = 0; axis < search.axis_count; axis += kLaneCount) {
+      Ints sums{};
+      for (size_t word = 0; word < word_count; ++word)
+        sums = Isa::AddProducts(sums, FillLanes(kWordOffset),
+                                LoadVector<Ints>(get_column(axis) + word * kBlockRowCount));
+      starts[axis / kLaneCount] = Isa::StartSums(sums, Ints{});
+    }
+    for (size_t first_row = 0; first_row < row_count; first_row += Isa::kTileSize) {
+      const size_t count = row_count - first_row < Isa::kTileSize ? row_count - first_row : Isa::kTileSize;
+      uint32_t codes[kMaxPointWidth / kCodesPerWord][Isa::kTileSize];
+      // A key is a dot product, which is below 2^18, followed by the axis.
+      Ints keys[Isa::kTileSize];
+      for (size_t row = 0; row < Isa::kTileSize; ++row) {
+        keys[row] = INT32_MIN + Ints{};
+        for (size_t word = 0; word < word_count; ++word)
+          codes[word][row] = row_codes[(first_row + row % count) * word_count + word] ^ kWordOffset;
+      }
+      for (size_t first = 0; first < search.axis_count; first += kStep * kLaneCount) {
+        Ints sums[kSumCount];
+#pragma unroll
+        for (size_t index = 0; index < kSumCount; ++index)
+          sums[index] = starts[first / kLaneCount + index % kStep];
+        size_t word = 0;
+#pragma nounroll
+        do {
+#pragma unroll
+          for (size_t index = 0; index < kSumCount; ++index) {
+            sums[index] = Isa::AddProducts(
+                sums[index], FillLanes(codes[word][index / kStep]),
+                LoadVector<Ints>(get_column(first) + word * kBlockRowCount + index % kStep * kLaneCount));
+          }
+        } while (++word < word_count);
+#pragma unroll
+        for (size_t index = 0; index < kSumCount; ++index) {
+          const Ints values = Isa::FinishSums(sums[index], Ints{}) * int32_t{kMaxAxisCount} +
+                              LoadVector<Ints>(kRows) +
+                              static_cast<int32_t>(first + index % kStep * kLaneCount);
+          keys[index / kStep] = __builtin_elementwise_max(keys[index / kStep], values);
+        }
+      }
+      for (size_t row = 0; row < count; ++row)
+        axes[first_row + row] = static_cast<uint32_t>(__builtin_reduce_max(keys[row])) % kMaxAxisCount;
+    }
   }
 };
 

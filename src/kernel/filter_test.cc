@@ -251,5 +251,85 @@ TEST(FilterTest, SelectsTheQueriesNearABox) {
   }
 }
 
+// The slacks are whole numbers, so some equal a class's minimum.
+TEST(FilterTest, ClassifiesTheQueriesByTheirSlackInACone) {
+  constexpr size_t kQueryCount = 501;
+  constexpr float kMinSlacks[] = {0, 3, 8};
+  std::mt19937 generator(1);
+  BoundingBox box{.max_tolerance = 1, .cone_lower = {2, 1}, .cone_upper = {3, 2}};
+  std::vector<uint32_t> indices(kQueryCount + kListPadding);
+  std::iota(indices.begin(), indices.end(), 0);
+  std::vector<uint32_t> codes(indices.size(), kWordOffset);
+  std::vector<float> tolerances(indices.size());
+  std::vector coordinates(kConeWidth, tolerances);
+  std::vector<uint32_t> expected[std::size(kMinSlacks)];
+  for (size_t query = 0; query < kQueryCount; ++query) {
+    tolerances[query] = query % 50 == 1 ? INFINITY : static_cast<float>(generator() % 12);
+    float slack = tolerances[query] + 2 * box.max_tolerance;
+    for (size_t axis = 0; axis < kConeWidth; ++axis) {
+      const float value = coordinates[axis][query] = static_cast<float>(generator() % 9) - 2;
+      slack -= std::pow(value - std::clamp(value, box.cone_lower[axis], box.cone_upper[axis]), 2.0F) / 2;
+    }
+    // These queries are far from the box in its leading coordinates.
+    if (query % 10 == 0) codes[query] += 100;
+    const size_t list_count = std::ranges::upper_bound(kMinSlacks, slack) - kMinSlacks;
+    if (query % 10 != 0 && list_count > 0) expected[list_count - 1].push_back(query);
+  }
+  const BoxTest test{indices.data(),
+                     tolerances.data(),
+                     {codes.data(), codes.data()},
+                     kQueryCount,
+                     1,
+                     2,
+                     {coordinates[0].data(), coordinates[1].data()},
+                     0.5F};
+  for (const FilterKernel& kernel : ListTestedKernels()) {
+    std::vector buffers(std::size(kMinSlacks), indices);
+    std::vector<QueryList> lists;
+    for (std::vector<uint32_t>& buffer : buffers) lists.push_back({buffer.data(), 0});
+    kernel.classify_by_box(test, box, kMinSlacks, lists.size(), lists.data());
+    for (size_t list = 0; list < lists.size(); ++list)
+      EXPECT_EQ(std::vector(lists[list].indices, lists[list].indices + lists[list].size), expected[list])
+          << kernel.name;
+    EXPECT_EQ(kernel.filter_by_box(test, box, buffers[0].data()),
+              expected[0].size() + expected[1].size() + expected[2].size());
+  }
+}
+
+TEST(FilterTest, FindsTheAxisWithTheLargestProduct) {
+  std::mt19937 generator(1);
+  for (const FilterKernel& kernel : ListTestedKernels()) {
+    for (const auto [width, axis_count] :
+         {std::pair<size_t, size_t>{8, kMaxAxisCount}, {64, 192}, {256, 64}}) {
+      for (const Signs signs : {Signs::kRandom, Signs::kPositive, Signs::kNegative}) {
+        const PointShape shape = PointShape::FitDimension(width);
+        const size_t word_count = shape.GetWordCount();
+        const EncodedPoints axes(shape, axis_count, kCodesPerWord, signs, {127, kAxisLength}, 0, generator);
+        const EncodedPoints rows(shape, 1 + generator() % 20, kCodesPerWord,
+                                 signs == Signs::kRandom ? signs : Signs::kPositive, kernel.row_limits, 0,
+                                 generator);
+        std::vector<uint32_t> axis_codes;
+        for (size_t index = 0; index < axes.codes.size(); ++index) {
+          const size_t axis = index / kBlockRowCount / word_count * kBlockRowCount + index % kBlockRowCount;
+          axis_codes.push_back(axes.codes[axis * word_count + index / kBlockRowCount % word_count]);
+        }
+        std::vector<uint32_t> nearest(rows.lengths.size());
+        kernel.find_nearest_axes({axis_codes.data(), axis_count, word_count}, rows.codes.data(),
+                                 nearest.size(), nearest.data());
+        for (size_t row = 0; row < nearest.size(); ++row) {
+          std::pair<int, uint32_t> best(INT32_MIN, 0);
+          for (uint32_t axis = 0; axis < axis_count; ++axis) {
+            int product = 0;
+            for (size_t index = 0; index < width; ++index)
+              product += rows.GetCode(row, index) * axes.GetCode(axis, index);
+            best = std::max(best, {product, axis});
+          }
+          EXPECT_EQ(nearest[row], best.second) << kernel.name << ", width " << width;
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace snapknn::kernel::filter_test

@@ -24,15 +24,15 @@ enum Shape {
 
 class VectorGenerator {
  public:
-  VectorGenerator(Shape shape, uint32_t dimension, uint64_t seed)
-      : shape_(shape), dimension_(dimension), generator_(seed), centers_(16 * dimension) {
+  VectorGenerator(Shape shape, uint32_t dimension, uint64_t seed, size_t center_count = 16)
+      : shape_(shape), dimension_(dimension), generator_(seed), centers_(center_count * dimension) {
     for (float& value : centers_) value = normal_(generator_);
   }
 
   std::vector<float> DrawVectors(size_t count) {
     std::vector<float> vectors;
     for (size_t row = 0; row < count; ++row) {
-      const float* center = &centers_[generator_() % 16 * dimension_];
+      const float* center = &centers_[generator_() % (centers_.size() / dimension_) * dimension_];
       const float norm = std::pow(10.0F, 3 * normal_(generator_));
       const bool is_rare = generator_() % 200 == 0;
       for (uint32_t index = 0; index < dimension_; ++index) {
