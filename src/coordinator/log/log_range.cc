@@ -27,18 +27,28 @@ double EstimateLoad(const pb::LogEntry& entry, Space space, const engine::RowLoa
          EstimateRemovalBytes(entry, space) * loads.removal / sizeof(uint64_t);
 }
 
+// Returns the most partitions of `plan` that one node owns.
+uint64_t CountMaxOwnedPartitions(const pb::Plan& plan, uint32_t shard_count) {
+  std::map<rpc::NodeId, uint64_t> counts;
+  uint64_t max_count = 0;
+  for (const pb::Plan::Group& group : plan.groups()) {
+    for (const auto [node, count] : rpc::ListOwnerRuns(group, shard_count))
+      max_count = std::max(max_count, counts[node] += count);
+  }
+  return max_count;
+}
+
 // Returns the most shards whose new items may reach one node. Without users, an item goes only to its shard's
-// primary and to the owner of its partition.
+// primary and to the owner of its partition, and during a move also to the next owner.
 uint64_t CountReceivedShards(const ClusterState& state) {
   const rpc::Topology& topology = *state.topology;
-  if (state.head.totals().user_count() > 0 || topology.GetPlacement().has_next_plan())
-    return topology.GetShardCount();
+  if (state.head.totals().user_count() > 0) return topology.GetShardCount();
   // The group size is rounded.
   auto max_count = static_cast<uint64_t>(topology.GetShardCount() / (topology.GetMinGroupSize() - 0.5));
   std::map<rpc::NodeId, uint64_t> shard_counts;
   for (uint32_t shard = 0; shard < topology.GetShardCount(); ++shard)
     max_count = std::max(max_count, ++shard_counts[topology.GetPrimary(shard)]);
-  return max_count;
+  return max_count + CountMaxOwnedPartitions(topology.GetPlacement().next_plan(), topology.GetShardCount());
 }
 
 // Returns the part of an entry's load that reaches no node with at most `shard_count` shards. The ID of a

@@ -62,6 +62,17 @@ TEST_F(LogRangeTest, ItemsThatSpreadOverTheShardsTakeLargerRoundsUntilUsersExist
   EXPECT_EQ(ChooseRange(kEntryItemCount, 15, kNodeCount).entries.size(), 2);
 }
 
+TEST_F(LogRangeTest, MoveDuringALoadAddsOnlyTheShardsOfTheNextOwner) {
+  pb::Placement placement = state_.topology->GetPlacement();
+  *placement.mutable_next_plan() = placement.plan();
+  state_.topology = std::make_shared<rpc::Topology>(placement);
+  // A node gets 150 items of an entry under each plan.
+  EXPECT_EQ(ChooseRange(kEntryItemCount, 15, kNodeCount).entries.size(), 6);
+  placement.mutable_next_plan()->mutable_groups(0)->mutable_nodes()->Truncate(1);
+  state_.topology = std::make_shared<rpc::Topology>(placement);
+  EXPECT_EQ(ChooseRange(kEntryItemCount, 15, kNodeCount).entries.size(), 2);
+}
+
 TEST_F(LogRangeTest, ItemsMayBringTheirStoredLabels) {
   state_.head.mutable_totals()->set_item_count(100);
   state_.head.mutable_totals()->set_label_bytes(1'000'000);
