@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import itertools
+import json
 import re
 import select
 import signal
@@ -11,6 +12,7 @@ import socketserver
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -199,6 +201,21 @@ def test_a_lagging_target_restores_both_settings(start_cluster):
         neighbors = target_client.get_neighbors(1)
     assert neighbors.snapshot > record.snapshot
     assert (neighbors.cutoff_time_ms, len(neighbors.item_ids)) == (6000, 0)
+
+
+def test_secured_clusters_may_differ_in_authority_and_password(start_cluster, tmp_path):
+    source, target = (start_cluster(node_count=1, dimension=1, flags=["--secure"]) for _ in range(2))
+    files = [json.loads((cluster.directory / "cluster.json").read_text()) for cluster in (source, target)]
+    (tmp_path / "ca.pem").write_text("".join(Path(entry["tls_ca_file"]).read_text() for entry in files))
+    passwords = [Path(entry["password_file"]).read_text() for entry in files]
+    options = {"tls_ca_file": tmp_path / "ca.pem", "password": passwords[0], "standby_password": passwords[1]}
+    with snapknn.Client(source.endpoints, standby_endpoints=target.directory, **options) as client:
+        snapshot = client.get_neighbors(1).snapshot
+        command = ["switch", "--from", source.directory, "--to", target.directory, "--ignore-offsets"]
+        command += ["--tls-ca-file", tmp_path / "ca.pem", "--password-file", files[0]["password_file"]]
+        assert "refused the password" in run_snapknn(*command, check=False).stderr
+        run_snapknn(*command, "--to-password-file", files[1]["password_file"])
+        assert client.get_neighbors(1).snapshot > snapshot
 
 
 def test_the_source_serves_again_if_the_target_stalls_behind_the_fence(sides):

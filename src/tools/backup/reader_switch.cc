@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "protocol/read_setting.h"
+#include "protocol/time_limits.h"
 #include "tools/backup/switch_lock.h"
 #include "tools/formats/field_text.h"
 
@@ -21,6 +22,8 @@ constexpr uint64_t kSnapshotGap = 1 << 20;
 // If the target does not catch up in this time behind the fence, the source serves again. Each further
 // attempt gets twice as long.
 constexpr std::chrono::milliseconds kFirstPauseLimit{500};
+// Before the fence, the target gets this many chances to be ahead of the source's newest snapshot.
+constexpr int kUnfencedCatchUpCount = 4;
 constexpr std::chrono::milliseconds kCatchUpPollPeriod{10};
 constexpr std::chrono::seconds kWaitReportPeriod{5};
 // A snapshot is taken once this many of the lagging sources have stored their offsets. It then shows all
@@ -50,15 +53,39 @@ PublishedState ReadPublishedState(client::Client& client, bool ignores_offsets) 
   }
 }
 
+client::SourceOffsets ListLaggingOffsets(const PublishedState& target, const PublishedState& goal) {
+  client::SourceOffsets offsets = goal.offsets;
+  std::erase_if(offsets, [&](const auto& entry) {
+    const auto stored = target.offsets.find(entry.first);
+    return stored != target.offsets.end() && stored->second >= entry.second;
+  });
+  return offsets;
+}
+
+// Returns whether `target` has all that a snapshot after the source's `goal` needs. Only Unix times show that
+// it has the earlier writes without SOURCE.
+bool CanFollow(const PublishedState& target, const PublishedState& goal) {
+  return target.record.snapshot() > goal.record.snapshot() + kSnapshotGap / 2 &&
+         target.record.time_source() == kUnixTime && goal.record.time_source() == kUnixTime &&
+         target.record.cutoff_time_ms() > goal.record.cutoff_time_ms() &&
+         ListLaggingOffsets(target, goal).empty();
+}
+
 // Makes the target publish a snapshot that can follow the source's snapshot `goal`. Its cutoff is taken after
 // `goal` was published, so it also has the writes without SOURCE that both clusters had acknowledged by then.
 class CatchUp {
  public:
-  CatchUp(const SwitchOptions& options, const PublishedState& goal, SwitchClock::time_point deadline)
-      : goal_(goal), deadline_(deadline), client_(LimitCalls(options.target)) {}
+  // `client` has no retries. `target` is what an earlier object has read from the target, and is updated.
+  CatchUp(client::Client& client, std::chrono::milliseconds request_timeout, const PublishedState& goal,
+          PublishedState& target, SwitchClock::time_point deadline)
+      : goal_(goal), target_(target), deadline_(deadline), client_(client) {
+    // A failed target must not hold up the return of the readers to the source.
+    client_.SetRequestTimeout(std::min(request_timeout, std::max(GetRemainingTime(), kFirstPauseLimit / 2)));
+  }
 
   // Returns what the target still lacks at the deadline, if anything.
   std::optional<std::string> WaitForSnapshot() {
+    if (CanFollow(target_, goal_)) return std::nullopt;
     auto report_time = SwitchClock::now() + kWaitReportPeriod;
     for (std::chrono::milliseconds delay = kCatchUpPollPeriod;;
          delay = std::min(delay * 3 / 2, 20 * kCatchUpPollPeriod)) {
@@ -83,14 +110,6 @@ class CatchUp {
     return std::chrono::ceil<std::chrono::milliseconds>(deadline_ - SwitchClock::now());
   }
 
-  // A failed target must not hold up the return of the readers to the source.
-  client::ClientOptions LimitCalls(client::ClientOptions options) const {
-    options.request_timeout =
-        std::min(options.request_timeout, std::max(GetRemainingTime(), kFirstPauseLimit / 2));
-    options.retry_timeout = {};
-    return options;
-  }
-
   // Removes from lagging_offsets_ those that the target has stored, and describes the first one that it has
   // not.
   std::optional<std::string> PollStoredOffsets() {
@@ -104,39 +123,40 @@ class CatchUp {
     return std::nullopt;
   }
 
-  void AdvanceTarget(int64_t cutoff_time_ms) {
+  void AdvanceTarget() {
+    if (target_.record.snapshot() > goal_.record.snapshot() + kSnapshotGap / 2 && min_cutoff_time_ms_ == 0)
+      return;
     pb::AdminRequest request;
     request.mutable_advance()->set_snapshot(goal_.record.snapshot() + kSnapshotGap);
-    request.mutable_advance()->set_cutoff_time_ms(cutoff_time_ms);
+    request.mutable_advance()->set_cutoff_time_ms(min_cutoff_time_ms_);
     client_.RunAdminAction(request);
   }
 
   std::optional<std::string> RunStep() {
     if (!requested_snapshot_) {
       if (auto problem = PollStoredOffsets()) return problem;
-      AdvanceTarget(min_cutoff_time_ms_);
+      AdvanceTarget();
       requested_snapshot_ = client_.RequestSnapshot(GetRemainingTime());
     }
     if (client_.GetRecord().snapshot() < *requested_snapshot_)
       return fmt::format("snapshot {} is not published", *requested_snapshot_);
-    PublishedState state = ReadPublishedState(client_, /*ignores_offsets=*/goal_.offsets.empty());
+    target_ = ReadPublishedState(client_, /*ignores_offsets=*/goal_.offsets.empty());
     requested_snapshot_.reset();
-    lagging_offsets_ = goal_.offsets;
-    std::erase_if(lagging_offsets_,
-                  [&](const auto& entry) { return state.offsets[entry.first] >= entry.second; });
+    lagging_offsets_ = ListLaggingOffsets(target_, goal_);
     if (!lagging_offsets_.empty())
       return fmt::format("{} SOURCE offsets are lower than the source's", lagging_offsets_.size());
-    if (state.record.cutoff_time_ms() >= goal_.record.cutoff_time_ms()) return std::nullopt;
+    if (target_.record.cutoff_time_ms() >= goal_.record.cutoff_time_ms()) return std::nullopt;
     // This is the last resort, because the consumer of a replay sets the time itself.
     min_cutoff_time_ms_ = goal_.record.cutoff_time_ms();
-    return fmt::format("the cutoff time is {}, expected at least {}", state.record.cutoff_time_ms(),
+    return fmt::format("the cutoff time is {}, expected at least {}", target_.record.cutoff_time_ms(),
                        min_cutoff_time_ms_);
   }
 
   const PublishedState& goal_;
+  PublishedState& target_;
   const SwitchClock::time_point deadline_;
-  client::Client client_;
-  client::SourceOffsets lagging_offsets_ = goal_.offsets;
+  client::Client& client_;
+  client::SourceOffsets lagging_offsets_ = ListLaggingOffsets(target_, goal_);
   int64_t min_cutoff_time_ms_ = 0;
   std::optional<uint64_t> requested_snapshot_;
 };
@@ -275,6 +295,13 @@ class ReaderSwitch {
                 state.record.snapshot());
   }
 
+  // Returns whether the source has published a later snapshot than `goal`, which that then replaces.
+  bool UpdateGoal(PublishedState& goal) {
+    if (source_.GetClient().GetRecord().snapshot() == goal.record.snapshot()) return false;
+    goal = ReadSource();
+    return true;
+  }
+
   [[noreturn]] void FailWithTimeout(const std::string& problem) const {
     throw Error(ErrorCode::kTryAgain, "the target has not caught up within the --timeout of {} ms: {}",
                 options_.timeout.count(), problem);
@@ -295,20 +322,29 @@ class ReaderSwitch {
     } else if (!is_source_fenced) {
       target_.SetReads(off);
     }
+    client::ClientOptions polling_options = options_.target;
+    polling_options.retry_timeout = {};
+    client::Client polling_client(polling_options);
+    PublishedState target;
+    const auto catch_up = [&](SwitchClock::time_point end_time) {
+      return CatchUp(polling_client, polling_options.request_timeout, goal, target, end_time)
+          .WaitForSnapshot();
+    };
     for (std::chrono::milliseconds pause_limit = kFirstPauseLimit;; pause_limit *= 2) {
-      if (const auto problem = CatchUp(options_, goal, deadline).WaitForSnapshot()) FailWithTimeout(*problem);
-      if (is_source_fenced) return;
+      for (int count = 1;; ++count) {
+        if (const auto problem = catch_up(deadline)) FailWithTimeout(*problem);
+        if (is_source_fenced) return;
+        if (count == kUnfencedCatchUpCount || SwitchClock::now() >= deadline || !UpdateGoal(goal)) break;
+      }
       pause_start_time_ = SwitchClock::now();
       source_.SetReads(off);
-      if (source_.GetClient().GetRecord().snapshot() == goal.record.snapshot()) return;
-      goal = ReadSource();
-      const auto problem = CatchUp(options_, goal, SwitchClock::now() + pause_limit).WaitForSnapshot();
+      if (!UpdateGoal(goal)) return;
+      const auto problem = catch_up(SwitchClock::now() + pause_limit);
       if (!problem) return;
       source_.SetReads({});
       if (SwitchClock::now() >= deadline) FailWithTimeout(*problem);
       fmt::print(stderr, "The source serves again after a pause of {} ms: {}\n",
                  (SwitchClock::now() - *pause_start_time_) / std::chrono::milliseconds(1), *problem);
-      goal = ReadSource();
     }
   }
 

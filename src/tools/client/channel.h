@@ -31,6 +31,7 @@ class ClientChannel {
   explicit ClientChannel(ClientOptions options);
 
   const ClientOptions& GetOptions() const { return options_; }
+  void SetRequestTimeout(std::chrono::milliseconds timeout) { options_.request_timeout = timeout; }
 
   // Returns the reply to a command that is safe to repeat. Retries BUSY, UNKNOWN, TRYAGAIN, timeouts and lost
   // connections on the next endpoint, with backoff. Throws Error with the last code once the retry timeout

@@ -161,6 +161,8 @@ Client::Client(ClientOptions options) : channel_(std::make_unique<ClientChannel>
 Client::Client(Client&&) noexcept = default;
 Client::~Client() = default;
 
+void Client::SetRequestTimeout(std::chrono::milliseconds timeout) { channel_->SetRequestTimeout(timeout); }
+
 void Client::CheckEndpoints() { channel_->CheckEndpoints(); }
 
 uint64_t Client::SendWrite(const pb::WriteRequest& request) {

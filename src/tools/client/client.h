@@ -71,6 +71,8 @@ class Client {
   Client(Client&&) noexcept;
   ~Client();
 
+  void SetRequestTimeout(std::chrono::milliseconds timeout);
+
   // Finds an endpoint of another cluster before any command is sent. See ClientChannel::CheckEndpoints.
   void CheckEndpoints();
 

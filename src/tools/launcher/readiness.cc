@@ -35,8 +35,13 @@ client::ClientOptions GetNodeClientOptions(const ClusterFile& cluster, const Pro
 void ProbeNode(const ClusterFile& cluster, const ProcessEntry& entry) {
   client::Client client(GetNodeClientOptions(cluster, entry));
   const uint64_t snapshot = client.GetRecord().snapshot();
-  const bool is_fenced = IsFenced(GetReadSetting(client.GetStatus()));
-  client.GetLists(std::array<uint64_t, 1>{0}, is_fenced ? std::optional(snapshot) : std::nullopt);
+  const std::array<uint64_t, 1> user_ids{0};
+  try {
+    client.GetLists(user_ids);
+  } catch (const Error&) {
+    if (!IsFenced(GetReadSetting(client.GetStatus()))) throw;
+    client.GetLists(user_ids, snapshot);
+  }
 }
 
 void ProbeMetadataMember(const ClusterFile& cluster, const ProcessEntry& entry) {
