@@ -29,12 +29,27 @@ pb::Head FenceWorkload::ReadHead() const {
   return ParseMessage<pb::Head>(cluster_.GetMetadata().GetNewestHead());
 }
 
+void FenceWorkload::ChangeCutCounts(size_t machine, const std::set<size_t>& peers, int change) {
+  for (const size_t peer : peers) {
+    if (peer == machine) continue;
+    cluster_.GetNetwork().ChangeCutCount(machine, peer, change);
+    cluster_.GetNetwork().ChangeCutCount(peer, machine, change);
+  }
+}
+
 Task<> FenceWorkload::ChangeSettings(TaskGroup& tasks) {
   while (!tasks.IsStopping()) {
     co_await tasks.SleepUnlessStopping(random_.DrawDuration(100ms, 5s));
+    // This node keeps its lease and the metadata store, but cannot learn the setting from the coordinator.
+    const size_t machine = cluster_.DrawMachine();
+    const bool cuts_off_node =
+        !tasks.IsStopping() && !cluster_.GetScenario().faults.empty() && random_.DrawBool(0.3);
+    const std::set<size_t> peers = cuts_off_node ? cluster_.GetMachines() : std::set<size_t>();
+    ChangeCutCounts(machine, peers, 1);
     co_await SetReads(tasks,
                       random_.DrawBool(0.3) ? "OFF" : fmt::format("MOVED standby:{}", settings_.size()));
     co_await tasks.SleepUnlessStopping(random_.DrawDuration(10ms, 2s));
+    ChangeCutCounts(machine, peers, -1);
     while (!co_await SetReads(tasks, "ON") && ReadHead().format_version() >= kClusterVersion8)
       co_await SleepFor(cluster_.GetClient(), 200ms);
   }

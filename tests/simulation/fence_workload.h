@@ -16,6 +16,7 @@ class FenceWorkload {
   void StartTraffic(TaskGroup& tasks);
 
  private:
+  void ChangeCutCounts(size_t machine, const std::set<size_t>& peers, int change);
   Task<> ChangeSettings(TaskGroup& tasks);
   Task<bool> SetReads(TaskGroup& tasks, const std::string& setting);
   Task<> ProbeNode(size_t machine);

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 import redis
+import redis.cluster
 
 import snapknn
 from tests.support.client import CONNECTION_ERRORS, Client, wait_until
@@ -80,7 +81,7 @@ def create_stock_reader(endpoint):
 
 def create_cluster_reader(cluster):
     host, port = cluster.endpoints[0].split(":")
-    client, user_ids = redis.RedisCluster(host, int(port)), itertools.cycle(range(USER_COUNT))
+    client, user_ids = redis.cluster.RedisCluster(host, int(port)), itertools.cycle(range(USER_COUNT))
 
     def read_lists():
         try:
@@ -168,6 +169,7 @@ def run_readers(old_cluster, new_cluster, directory):
         Readers(
             python=create_python_reader(old_cluster, new_cluster),
             haproxy=create_stock_reader(endpoint),
+            cluster_client=create_cluster_reader(old_cluster),
         ) as readers,
     ):
         yield readers

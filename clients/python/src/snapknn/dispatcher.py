@@ -25,6 +25,8 @@ from snapknn.threads import map_concurrently
 _ROUTING_TABLE_LIFETIME = 10.0
 _DOWN_NODE_EXCLUSION_TIME = 10.0
 _MAX_BACKOFF = 1.0
+# A switch pauses the reads for under a second, so this many attempts follow each other within 80 ms.
+_SWITCH_ATTEMPT_COUNT = 25
 _CONCURRENT_PING_COUNT = 32
 # Behind a load balancer, each attempt may reach another node.
 _FIRST_CONNECTION_ATTEMPT_COUNT = 3
@@ -125,7 +127,8 @@ class Dispatcher:
                     raise error_type(
                         f"{command[0]!s} failed {attempt_index + 1} times, last at {error}"
                     ) from None
-                wait_before_retry(attempt_index)
+                is_switching = str(error).endswith("reads are OFF") and attempt_index < _SWITCH_ATTEMPT_COUNT
+                wait_before_retry(min(attempt_index, 4) if is_switching else attempt_index)
             else:
                 down_node_count, self._down_node_count = self._down_node_count, 0
                 if start_time >= self._table_expire_time or down_node_count >= _MAX_DOWN_NODE_COUNT:
