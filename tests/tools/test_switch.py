@@ -17,7 +17,6 @@ from pathlib import Path
 import pytest
 
 import snapknn
-from tests.support.client import wait_until
 from tests.support.cluster import BINARY, run_snapknn
 from tests.tools.switch_readers import ITEM_COUNT, USER_COUNT, K, embed_item, embed_user, run_readers
 
@@ -28,7 +27,6 @@ class Side:
     def __init__(self, cluster, model, start_time):
         self.cluster, self.model, self.start_time = cluster, model, start_time
         self.client = snapknn.Client(cluster.endpoints, model=model)
-        self.consumer_lock = threading.Lock()
         self.client.upsert_items(range(ITEM_COUNT), [embed_item(model, index) for index in range(ITEM_COUNT)])
         self.client.upsert_users(range(USER_COUNT), [embed_user(model)] * USER_COUNT)
         self.client.wait_until_visible(
@@ -38,13 +36,10 @@ class Side:
     def consume_log(self, stop):
         offset = 1
         while not stop.wait(0.02):
-            with self.consumer_lock:
-                end = min(int((time.monotonic() - self.start_time) / 0.02), ITEM_COUNT - K)
-                if end > offset:
-                    self.client.write_atomically(
-                        expired_item_ids=range(offset, end), source=("log", offset, end)
-                    )
-                    offset = end
+            end = min(int((time.monotonic() - self.start_time) / 0.02), ITEM_COUNT - K)
+            if end > offset:
+                self.client.write_atomically(expired_item_ids=range(offset, end), source=("log", offset, end))
+                offset = end
 
     def get_reads(self):
         return self.client.get_status()["reads"]
@@ -106,18 +101,23 @@ def complete_switch(source, target, readers):
 
 @contextlib.contextmanager
 def intercept_switch(source, target, handle_command, *flags):
-    """Yields the tool's process. Proxies call `handle_command` with each command before they forward it."""
+    """Yields the tool's process. Proxies call `handle_command` with "source" or "target" and each command.
+
+    They then deliver the command, even if the tool has been killed.
+    """
     with contextlib.ExitStack() as stack:
 
-        def start_proxy(endpoint):
+        def start_proxy(role, endpoint):
             class Handler(socketserver.BaseRequestHandler):
                 def handle(self):
                     with contextlib.suppress(OSError), socket.create_connection(endpoint.split(":")) as node:
                         peers = {self.request: node, node: self.request}
                         while data := (sender := select.select(peers, [], [])[0][0]).recv(1 << 16):
                             if sender is self.request:
-                                handle_command(b" ".join(data.split(b"\r\n")[2::2]).decode())
+                                handle_command(role + " " + b" ".join(data.split(b"\r\n")[2::2]).decode())
                             peers[sender].sendall(data)
+                            if sender is self.request:  # A node refuses the action of a client that has left.
+                                select.select([node], [], [])
 
             proxy = stack.enter_context(socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler))
             threading.Thread(target=proxy.serve_forever, args=(0.01,)).start()
@@ -125,7 +125,8 @@ def intercept_switch(source, target, handle_command, *flags):
             return f"127.0.0.1:{proxy.server_address[1]}"
 
         source_proxies, target_proxies = (
-            ",".join(map(start_proxy, side.cluster.endpoints)) for side in (source, target)
+            ",".join(start_proxy(role, endpoint) for endpoint in side.cluster.endpoints)
+            for role, side in (("source", source), ("target", target))
         )
         command = [BINARY, "switch", "--from", source_proxies, "--to", target_proxies, *flags]
         process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
@@ -138,18 +139,13 @@ def run_switch_with_fault(source, target, pattern, step_index, inject_fault, *fl
     step_indexes, is_injected = itertools.count(), threading.Event()
 
     def handle_command(command):
-        if re.match(pattern, command) and next(step_indexes) == step_index:
+        if re.search(pattern, command) and next(step_indexes) == step_index:
             is_injected.set()
             inject_fault(process)
 
     with intercept_switch(source, target, handle_command, *flags) as process:
         errors = process.communicate()[1]
     return is_injected.is_set(), process.returncode, errors
-
-
-def kill_tool(process):
-    """The command that the proxy holds is still delivered."""
-    process.kill()
 
 
 # Every command of a switch that changes a cluster, apart from the renewals and releases of locks and pins.
@@ -191,10 +187,12 @@ def test_a_lagging_target_restores_both_settings(start_cluster):
         for index in range(40):
             source_client.write_atomically(source=(f"log/{index}", 0, 5))
             target_client.write_atomically(source=(f"log/{index}", 0, 4 if index == 9 else 5))
-        record = source_client.take_snapshot(6000)
-        assert_refusal('"log/9" has offset 4, expected at least 5')
+        source_client.take_snapshot(6000)
+        assert_refusal("has not caught up")
         run_snapknn("set", "--endpoint", target.directory, "--reads", "off")
-        assert_refusal("--timeout of 300 ms", target_reads="OFF")
+        source_client.write_atomically(source=("log/0", 5, 6))
+        record = source_client.take_snapshot(6000)
+        assert_refusal('"log/0" has offset 5, expected at least 6', target_reads="OFF")
 
         target_client.expire_items([1])  # Both clusters get the writes without SOURCE.
         run_snapknn(*command[:-2], "--ignore-offsets")
@@ -221,20 +219,18 @@ def test_secured_clusters_may_differ_in_authority_and_password(start_cluster, tm
 def test_the_source_serves_again_if_the_target_stalls_behind_the_fence(sides):
     old, new, readers = sides
 
-    def stall_target(_):
-        new.consumer_lock.acquire()
-        readers.wait_for_model("v1")
-        old.client.wait_until_visible(old.client.write_atomically(source=("stall", 0, 1)))
+    def stall_target(command):
+        if command.startswith("source KNN.ADMIN SET READS OFF") and old.client.get_offset("stall") == 0:
+            old.client.wait_until_visible(old.client.write_atomically(source=("stall", 0, 1)))
 
-    try:
-        result = run_switch_with_fault(old, new, "KNN.ADMIN SET READS", 1, stall_target, "--timeout", "3s")
-    finally:
-        new.consumer_lock.release()
-    new.client.write_atomically(source=("stall", 0, 1))
-    assert result[:2] == (True, 1)
-    assert result[2].count("The source serves again") == 1
-    assert old.get_reads() == "ON" != new.get_reads()
-    readers.wait_for_model("v1")
+    with intercept_switch(old, new, stall_target) as process:
+        assert any("The source serves again" in line for line in process.stderr)
+        assert old.get_reads() == "ON" != new.get_reads()
+        readers.wait_for_model("v1")
+        new.client.write_atomically(source=("stall", 0, 1))
+        assert process.wait() == 0
+    readers.wait_for_model("v2")
+    complete_switch(new, old, readers)
 
 
 def test_a_concurrent_switch_is_refused_and_a_paused_one_loses_its_lock(sides):
@@ -249,10 +245,9 @@ def test_a_concurrent_switch_is_refused_and_a_paused_one_loses_its_lock(sides):
         finally:
             process.send_signal(signal.SIGCONT)
 
-    # The held command would set the target ON.
     errors = []
     result = run_switch_with_fault(
-        old, new, "KNN.ADMIN SET READS ON", 0, run_other_switches, "--request-timeout", "60s"
+        old, new, "target KNN.ADMIN SET READS ON", 0, run_other_switches, "--request-timeout", "60s"
     )
     assert ["another switch is running" in error for error in errors] == [True, True]
     assert result[:2] == (True, 1)
@@ -264,7 +259,9 @@ def interrupt_every_step(sides, pattern):
     """Each interruption is followed by a repetition or, in turn, by a switch in the other direction."""
     source, target, readers = sides
     for step_index in itertools.count():
-        is_injected, *_ = run_switch_with_fault(source, target, pattern, step_index // 2, kill_tool)
+        is_injected, *_ = run_switch_with_fault(
+            source, target, pattern, step_index // 2, subprocess.Popen.kill
+        )
         if step_index % 2 == 0 or not is_injected:
             source, target = target, source
         complete_switch(target, source, readers)
@@ -274,15 +271,16 @@ def interrupt_every_step(sides, pattern):
     return step_index // 2
 
 
-@pytest.mark.parametrize("setting", ["OFF", "ON"])
-def test_a_killed_switch_can_be_repeated_or_reversed(sides, setting):
+@pytest.mark.parametrize(
+    ("role", "setting", "target_reads"), [("source", "OFF", "MOVED"), ("target", "ON", "ON")]
+)
+def test_a_killed_switch_can_be_repeated(sides, role, setting, target_reads):
     old, new, readers = sides
     complete_switch(old, new, readers)
-    assert run_switch_with_fault(new, old, f"KNN.ADMIN SET READS {setting}", 0, kill_tool)[0]
-    wait_until(
-        lambda: (new.get_reads(), old.get_reads()) == ("OFF", "MOVED" if setting == "OFF" else "ON"),
-        "it is applied",
-    )
+    assert run_switch_with_fault(new, old, f"{role} KNN.ADMIN SET READS {setting}", 0, subprocess.Popen.kill)[
+        0
+    ]
+    assert (new.get_reads(), old.get_reads()) == ("OFF", target_reads)
     complete_switch(new, old, readers)
 
 

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "protocol/read_setting.h"
+#include "protocol/release.h"
 #include "protocol/time_limits.h"
 #include "tools/backup/switch_lock.h"
 #include "tools/formats/field_text.h"
@@ -248,6 +249,14 @@ class ReaderSwitch {
     if (source_.GetStatus().cluster_id() == target_.GetStatus().cluster_id())
       throw Error(ErrorCode::kInvalid, "--from and --to are both cluster {}",
                   source_.GetStatus().cluster_id());
+    for (const auto& [flag, side] : {std::pair("--from", &source_), std::pair("--to", &target_)}) {
+      if (const uint32_t version = side->GetStatus().cluster_version(); version < kClusterVersion8) {
+        throw Error(ErrorCode::kInvalid,
+                    "the cluster of {} has version {}, but a switch needs {}: upgrade every node, and run "
+                    "`snapknn upgrade finalize`",
+                    flag, version, kClusterVersion8);
+      }
+    }
     if (!IsComplete()) AcquireLocks();
     if (IsComplete()) return fmt::print("The source is already MOVED, and the target is ON.\n");
     const pb::ReadSetting redirection = CreateRedirection(target_.GetStatus(), options_.target.endpoints);
@@ -313,9 +322,10 @@ class ReaderSwitch {
         SwitchClock::now() + std::min<std::chrono::milliseconds>(options_.timeout, std::chrono::years(1));
     const pb::ReadSetting off = ParseReadSetting("OFF");
     RequirePublishedLoad(source_.GetStatus(), target_.GetStatus());
-    // An interrupted run may have stored a fence that some nodes do not know yet, so each fence is set again.
+    // An interrupted run may have stored a fence that some nodes do not know yet, so each setting is set
+    // again. That also waits for the leases of failed nodes, which would otherwise lengthen the pause.
     const bool is_source_fenced = IsFenced(source_.GetInitialReads());
-    if (is_source_fenced) source_.SetReads(source_.GetInitialReads());
+    source_.SetReads(source_.GetInitialReads());
     PublishedState goal = ReadSource();
     if (IsFenced(target_.GetInitialReads())) {
       target_.SetReads(target_.GetInitialReads());
