@@ -34,7 +34,8 @@ def test_only_node_loads_no_rows_that_it_cannot_spill(start_cluster):
             client.upsert_items(range(first_id, first_id + 1000), np.random.rand(1000, 1024))
         client.take_snapshot()
         cluster.stop()
-        run_snapknn("cluster", "up", "--directory", cluster.directory, "--disk-limit=70MB")
+        # The node never loads all shards, so it may never answer the lookup for which `cluster up` waits.
+        run_snapknn("cluster", "up", "--directory", cluster.directory, "--disk-limit=70MB", "--no-wait")
         wait_for_spill_failure(cluster, client)
         assert_peak_memory(cluster, LIMIT_MB)
 
