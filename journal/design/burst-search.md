@@ -56,6 +56,41 @@ index and scans the same pairs as the first row. The differences are the noise o
 | `avx_vnni` | 50, 57, 49 | 33, 28, 31 |
 | `avx2` | 60, 55, 59 | 45, 36, 46 |
 
+## Scoring during the scan
+
+In a cluster's profile, the filter took 11.7 µs per fan, near the 7.7 to 8.3 that a bare loop of its 50,000 `vpdpbusd` took on the same busy cores. But estimating and selecting candidates took 9.6, and scoring them 6.5.
+The prefix guesses admitted about 300 candidates, and the final 90 scores missed the cache.
+
+`index_benchmark`, `l2`, 50,000 items. The load of the machine changed the times by up to half, so the last column is from `perf`: the time of everything else over that of the multiplications.
+
+| Design | µs per fan: `avx512_vnni`; `avx2` | Scores per fan | Ratio with `avx512_vnni` |
+|---|---|---|---|
+| Release 0.6.0 | 24.4; 44.2 | 91; 120 | 1.4 (in the cluster) |
+| A guess from earlier fans, and the kernel's sums as estimates (`bench/alternatives/burst_estimates`, for 0.6.0) | 23.4; 43.1 | 112; 175 | 0.87 |
+| **That guess, and every passing pair is scored at once, for 960 fans at a time** | 22.7; 40.9 | 157; 236 | 0.91 |
+| With a prefetch of the fifth cache line of an unaligned vector, and rows in shuffled runs of 8 | 21.1; not measured | The same | 0.76 |
+| With each row's own length and error in its bias, in place of the topic's maxima | 20.2; 38.1 | 142; 199 | Not measured |
+
+The second and the fourth row are within the noise of each other. The chosen one needs no estimates and no selection, applies exclusions before it guesses, and reads a vector once per 960 fans instead of once per score.
+The expectation that a score would take 8 ns was wrong: it takes about 15, and as much again to list and record its pair. The shuffled runs gained nothing measurable.
+
+The guess is the last hit's key in standard deviations of the fan's keys, from the previous batch: twice the 90th percentile less the median. About one fan in 200 exceeds it and is scanned again.
+If it is too loose, as for a topic that is not isotropic, the prefix guesses take over.
+
+The multiplications now bound the search, at about 8 µs with AVX-512 VNNI and 16 with AVX2 (arithmetic). These would not reduce them, by arithmetic:
+
+| Idea | Why not |
+|---|---|
+| Stop after 48 of 64 components, and bound the rest by its length | 11% of the pairs pass |
+| Use only each fan's 40 largest components | 4% pass, and fans no longer share the loads of a tile |
+| Four-bit codes with table lookups | The worst-case error exceeds the gap between a hit and an average item |
+| 16-bit sums for AVX2 | It saves 7%, and needs a second layout |
+
+## The match of a loose burst
+
+A loose burst gets no sphere, so its first 4,096 items all passed the filters of every fan before any marker took effect. That cost 5 µs per fan, on the one group that holds all fans.
+The match now scans 24 items first, and skips the blocks whose balls all have markers.
+
 ## The resolve step
 
 On a restarted node with 790,000 users, it took 0.94 s. The guess was the number of pairs. A profile showed instead that each item was encoded for every cell of the sample that it might reach.

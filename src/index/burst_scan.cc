@@ -132,8 +132,11 @@ class TopicScan {
     const std::span codes(&codes_[query * word_count_], word_count_);
     const kernel::CodeLengths lengths =
         kernel::QuantizeRow(ScaledOffset(topic_.shape, offset, query_scale_).GetResidual(), 1, codes.data());
-    min_sum = -(mapping.offset_length / query_scale_ * topic_.max_code_error +
-                lengths.errors.back() * topic_.max_code_length + kArithmeticError);
+    const double length = mapping.offset_length / query_scale_;
+    min_sum = -(length * topic_.mean_code_error + lengths.errors.back() * topic_.mean_code_length +
+                kArithmeticError);
+    max_query_length_ = std::max(max_query_length_, static_cast<float>(length));
+    max_query_error_ = std::max(max_query_error_, lengths.errors.back());
     if (search_.kernel.has_unsigned_rows) {
       min_sum += double{kernel::kCodeOffset} * lengths.code_sums.back();
     } else {
@@ -205,7 +208,7 @@ class TopicScan {
                                                             (part + 1) * kernel::kBlockRowCount / part_count);
     if (first_row >= end_row) return;
     PrefetchFloats(&topic_.codes[first_row * word_count_], (end_row - first_row) * word_count_);
-    __builtin_prefetch(&topic_.tolerances[first_row]);
+    if (part == 0) PrefetchFloats(&topic_.blocks[block], sizeof(BurstBlock) / sizeof(float));
     // Fewer queries score only some of the rows.
     for (size_t row = first_row; part_count > 1 && row < end_row; ++row) {
       __builtin_prefetch(&topic_.rows[std::min(row + kernel::kBlockRowCount, topic_.rows.size() - 1)]);
@@ -218,11 +221,14 @@ class TopicScan {
     const kernel::FilterKernel& kernel = search_.kernel;
     std::array<uint32_t, kListSize + kernel::kListPadding> indices;
     AlignedVector<uint32_t> pairs(kernel::kBlockRowCount * kListSize);
+    BurstBlock::Values biases;
     kernel::CodeTest test{.query_stride = word_count_,
+                          .row_tolerances = biases.data(),
                           .word_count = word_count_,
-                          .tolerance_factor = std::max(static_cast<float>(topic_.max_bias_magnitude / unit_),
-                                                       kernel::kMinScale),
+                          .tolerance_factor = 1,
                           .product_scale = 1};
+    const float bias_factor =
+        std::max(static_cast<float>(topic_.max_bias_magnitude / unit_), kernel::kMinScale);
     // A tile multiplies 16 queries at once.
     constexpr size_t kMinTileQueryCount = 32;
     const bool uses_tiles = kernel.filter_block_by_tiles != nullptr && batch_.size() >= kMinTileQueryCount &&
@@ -236,7 +242,11 @@ class TopicScan {
       if (block % 4 == 0) YieldIfDue();
       const size_t first_row = block * kernel::kBlockRowCount;
       test.row_codes = &topic_.codes[first_row * word_count_];
-      test.row_tolerances = &topic_.tolerances[first_row];
+      const auto& [tolerances, excess_lengths, excess_errors] = topic_.blocks[block];
+      for (size_t row = 0; row < biases.size(); ++row) {
+        biases[row] = bias_factor * tolerances[row] + max_query_error_ * excess_lengths[row] +
+                      max_query_length_ * excess_errors[row];
+      }
       for (size_t list = 0; list < list_count; ++list) {
         PrefetchBlock(block + 1, list, list_count);
         const size_t first_query = list * kListSize;
@@ -309,6 +319,9 @@ class TopicScan {
   const double query_scale_;
   const double unit_;  // This is the key that corresponds to a kernel's sum of -1.
   const size_t word_count_;
+  // These two are in units of query_scale_.
+  float max_query_length_ = 0;
+  float max_query_error_ = 0;
   bool has_filters_ = false;
   AlignedVector<uint32_t> codes_;  // The layout is [query][word].
   std::vector<int32_t> thresholds_;

@@ -150,7 +150,7 @@ BurstTopic::BurstTopic(Space vector_space, kernel::CodeLimits limits, const Dist
       center(space.dimension),
       max_bias_magnitude(kMinTopicLength * kMinTopicLength),
       codes(RoundUp(indices.size(), kernel::kBlockRowCount) * shape.GetWordCount(), 0),
-      tolerances(codes.size() / shape.GetWordCount(), -std::numeric_limits<float>::infinity()) {
+      blocks(codes.size() / shape.GetWordCount() / kernel::kBlockRowCount) {
   constexpr size_t kPrefetchDistance = 4;
   const size_t row_count = indices.size();
   rows.reserve(row_count);
@@ -187,17 +187,25 @@ BurstTopic::BurstTopic(Space vector_space, kernel::CodeLimits limits, const Dist
   });
   mean_bias = ViewDoubles(biases).mean();
   bias_variance = (ViewDoubles(biases).array() - mean_bias).square().mean();
+  blocks.back().tolerances.fill(-std::numeric_limits<float>::infinity());
   std::vector<uint32_t> words(shape.GetWordCount());
   visit_offsets([&](size_t row) {
     const kernel::CodeLengths lengths =
         kernel::QuantizeRow(ScaledOffset(shape, offset, row_scale).GetResidual(), 1, words.data());
-    max_code_length = std::max<double>(max_code_length, std::sqrt(lengths.squared_code_lengths.back()) + 1);
-    max_code_error = std::max<double>(max_code_error, lengths.errors.back());
     const size_t column = row % kernel::kBlockRowCount;
+    BurstBlock& block = blocks[row / kernel::kBlockRowCount];
+    block.tolerances[column] = static_cast<float>(-biases[row] / max_bias_magnitude);
+    block.excess_lengths[column] = std::sqrt(lengths.squared_code_lengths.back()) + 1;
+    block.excess_errors[column] = lengths.errors.back();
+    mean_code_length += double{block.excess_lengths[column]} / row_count;
+    mean_code_error += double{block.excess_errors[column]} / row_count;
     for (size_t word = 0; word < words.size(); ++word)
       codes[(row - column) * words.size() + word * kernel::kBlockRowCount + column] = words[word];
-    tolerances[row] = static_cast<float>(-biases[row] / max_bias_magnitude);
   });
+  for (BurstBlock& block : blocks) {
+    for (float& length : block.excess_lengths) length = std::max(0.0, length - mean_code_length);
+    for (float& error : block.excess_errors) error = std::max(0.0, error - mean_code_error);
+  }
 }
 
 TopicQuery BurstTopic::MapUser(const float* user, std::span<double> offset) const {

@@ -41,13 +41,24 @@ struct BurstRow {
   bool has_copies;
 };
 
+// The terms of the kernel's biases for a block of rows.
+struct BurstBlock {
+  using Values = std::array<float, kernel::kBlockRowCount>;
+
+  // Each is -bias / BurstTopic::max_bias_magnitude. The rows that pad the last block have minus infinity.
+  Values tolerances;
+  // A row's codes are at most this much longer, and this much farther from the row, than the topic's means.
+  Values excess_lengths;
+  Values excess_errors;
+};
+
 // The codes are the offsets of the rows' vectors from their mean.
 struct BurstTopic {
   // The rows are the vectors of `items` at `indices`, which must not be empty.
   BurstTopic(Space vector_space, kernel::CodeLimits limits, const DistinctItems& items,
              std::span<const uint32_t> indices);
 
-  size_t GetBlockCount() const { return tolerances.size() / kernel::kBlockRowCount; }
+  size_t GetBlockCount() const { return blocks.size(); }
   // Writes the user's offset, which has space.dimension components.
   TopicQuery MapUser(const float* user, std::span<double> offset) const;
 
@@ -64,12 +75,11 @@ struct BurstTopic {
   double bias_variance = 0;
   double axis_variance = 0;  // This is the mean square of the rows' components.
   double row_scale = 0;
-  // These two upper bounds are in units of row_scale.
-  double max_code_length = 0;
-  double max_code_error = 0;
+  // These two means are in units of row_scale.
+  double mean_code_length = 0;
+  double mean_code_error = 0;
   AlignedVector<uint32_t> codes;  // The layout is [block][word][row].
-  // Each is -bias / max_bias_magnitude. The rows that pad the last block have minus infinity.
-  AlignedVector<float> tolerances;
+  std::vector<BurstBlock> blocks;
 };
 
 // Returns the smallest scale that keeps the codes of `offset` within `limits`. `length` is that of `offset`.

@@ -186,10 +186,13 @@ void UserDeltaWriter::AppendItemIndices(std::string_view entries) {
 void UserDeltaWriter::CloseTable() {
   if (item_ids_.empty()) return;
   CountProbe("delta_with_packed_edits");
-  std::string table;
-  AppendValue(table, EditHeader{item_ids_.size(), kIdTableFlags, 0, 0});
-  table += ViewBytes(item_ids_);
-  edits_.insert(table_offset_, table);
+  // An insertion would double the capacity, which counts toward the round's buffers.
+  std::string edits;
+  edits.reserve(GetSize() + sizeof(EditHeader));
+  edits.append(edits_, 0, table_offset_);
+  AppendValue(edits, EditHeader{item_ids_.size(), kIdTableFlags, 0, 0});
+  edits.append(ViewBytes(item_ids_)).append(edits_, table_offset_);
+  edits_.swap(edits);
   item_ids_ = std::vector<uint64_t>();
   item_numbers_ = std::vector<uint16_t>();
 }

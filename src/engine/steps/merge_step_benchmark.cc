@@ -4,6 +4,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/probe.h"
 #include "engine/steps/merge_step.h"
 #include "testing/single_node.h"
 
@@ -67,6 +68,9 @@ void MergeAndReplicate(benchmark::State& state) {
                  {node.changes, removed_ids, ItemRows(), index::VersionedItemIndex(kSpace, node.cache)});
     replicate();
   }
+  state.counters["shortened_lists"] = benchmark::Counter(
+      node.context.reply.counters().record().shortened_list_count(), benchmark::Counter::kAvgIterations);
+  state.counters["scanned_shards"] = GetProbeCounts()["list_scan"];
 }
 
 BENCHMARK(MergeAndReplicate)
@@ -74,6 +78,13 @@ BENCHMARK(MergeAndReplicate)
     ->ArgsProduct({{32}, {187'500}, {20'000'000}, {3'333, 25'000, 100'000}})  // Slice 0.01 on 16 nodes.
     ->ArgsProduct({{1}, {780'000}, {2'000'000'000}, {4'000, 100'000}})        // One shard of the full size.
     ->Iterations(100)
+    ->Unit(benchmark::kMillisecond);
+
+// One node of the full size in a steady snapshot, and at window edges of 0.1% and 1% of the items.
+BENCHMARK(MergeAndReplicate)
+    ->ArgNames({"shards", "users", "items", "changes"})
+    ->ArgsProduct({{10}, {780'000}, {2'000'000'000}, {100'000, 2'100'000, 21'000'000}})
+    ->Iterations(3)
     ->Unit(benchmark::kMillisecond);
 
 }  // namespace
