@@ -11,8 +11,10 @@ BurstIndex::BurstIndex(Space space, ItemSpan items, const kernel::FilterKernel& 
       items_(items),
       clustered_items_(space, row_store::GetUnlimitedRowCache(), kernel) {
   const BurstDivision division = DivideBurst(space, items_.GetVectors());
-  for (const std::vector<uint32_t>& indices : division.topics)
+  for (const std::vector<uint32_t>& indices : division.topics) {
     topics_.emplace_back(space, kernel.row_limits, items_, indices);
+    guesses_.emplace_back(kUnbounded.distance);
+  }
   if (!division.clustered_indices.empty()) IndexClusteredItems(division.clustered_indices);
   if (space.metric != Metric::kInnerProduct) return;
   for (size_t row = 0; row < items.ids.size(); ++row)
@@ -83,13 +85,13 @@ SearchResult BurstIndex::SearchItems(std::span<const ItemQuery> queries, const s
   }
   // The hits of a user's nearest topic usually exclude the other topics.
   for (size_t topic = 0; topic < topics_.size(); ++topic)
-    SearchBurstTopic(topics_[topic], queries_by_topic[topic], search);
+    guesses_[topic] = SearchBurstTopic(topics_[topic], queries_by_topic[topic], guesses_[topic], search);
   for (size_t topic = 0; topic < topics_.size(); ++topic) {
     std::vector<uint32_t> indices;
     for (size_t other = 0; other < topics_.size(); ++other) {
       if (other != topic) std::ranges::copy(queries_by_topic[other], std::back_inserter(indices));
     }
-    SearchBurstTopic(topics_[topic], indices, search);
+    SearchBurstTopic(topics_[topic], indices, kUnbounded.distance, search);
   }
   if (clustered_items_.GetSize() > 0) {
     for (const std::vector<uint32_t>& indices : queries_by_topic) SearchClusteredItems(indices, search);

@@ -3,6 +3,9 @@
 // that form many small topics go to a general index instead.
 #pragma once
 
+#include <atomic>
+#include <deque>
+
 #include "index/ball_matcher.h"
 #include "index/burst_scan.h"
 #include "index/versioned_item_index.h"
@@ -36,6 +39,8 @@ class BurstIndex {
   const kernel::FilterKernel& kernel_;
   DistinctItems items_;
   std::vector<BurstTopic> topics_;
+  // Each is the last result of SearchBurstTopic for the users that are nearest to a topic.
+  mutable std::deque<std::atomic<double>> guesses_;
   VersionedItemIndex clustered_items_;  // These are in none of topics_.
   // Only Metric::kInnerProduct needs these IDs and labels, for zero users.
   std::vector<std::pair<uint64_t, TagView>> sorted_items_;

@@ -81,6 +81,24 @@ TEST_P(BurstIndexTest, ScoresFewItemsDespiteOutliersAndAnotherTopic) {
   EXPECT_LT(result.read_vector_count, queries.size() * 220);
 }
 
+TEST_P(BurstIndexTest, RepeatsTheScanIfTheGuessFromEarlierFansIsTooLow) {
+  const Space space{64, GetParam()};
+  const std::vector<float> items = DrawNear(1, 1e-3F, 4000);
+  const std::vector<uint64_t> ids = CreateIds(4000);
+  const std::vector<float> fans = DrawNear(1, 0.1F, 200);
+  const auto search_items = [&](const BurstIndex& index, uint32_t limit) {
+    std::vector<ItemQuery> queries(200);
+    for (size_t fan = 0; fan < queries.size(); ++fan) queries[fan] = {&fans[fan * 64], limit};
+    return index.SearchItems(queries);
+  };
+  const BurstIndex index(space, {ids, items});
+  const SearchResult first_result = search_items(index, 10);
+  EXPECT_LT(search_items(index, 10).read_vector_count, first_result.read_vector_count);
+  const SearchResult result = search_items(index, 200);
+  EXPECT_GE(result.scanned_pair_count, 2 * 200 * ids.size());
+  EXPECT_TRUE(result.hits == search_items(BurstIndex(space, {ids, items}), 200).hits);
+}
+
 // Returns 50 items for each of 400 topics.
 std::vector<float> DrawSmallTopics() {
   const std::vector<float> centers = DrawNear(1, 0.1F, 400);

@@ -342,8 +342,9 @@ void BurstSearch::AddHits(size_t index, std::span<const Neighbor> new_hits) {
   hits.resize(std::min(limit, hits.size()));
 }
 
-void SearchBurstTopic(const BurstTopic& topic, std::span<const uint32_t> query_indices, BurstSearch& search) {
-  // The first batch has no max_standard_key, and therefore scores twice as many pairs.
+double SearchBurstTopic(const BurstTopic& topic, std::span<const uint32_t> query_indices, double guess,
+                        BurstSearch& search) {
+  // A batch without a guess scores twice as many pairs.
   constexpr size_t kFirstBatchSize = 96;
   // The vectors and the codes of this many queries stay in the L2 cache.
   constexpr size_t kMaxBatchSize = 960;
@@ -362,25 +363,28 @@ void SearchBurstTopic(const BurstTopic& topic, std::span<const uint32_t> query_i
     queries.push_back({std::max(scale, min_scale), index});
   }
   std::ranges::sort(queries);
-  for (const bool is_speculative : {true, false}) {
-    if (!is_speculative && !queries.empty()) CountProbe("burst_scan_repeated");
+  enum class Pass : uint8_t { kAllGuesses, kPrefixGuesses, kNoGuesses };
+  size_t max_count = guess == kNoGuess ? kFirstBatchSize : kMaxBatchSize;
+  for (const Pass pass : {Pass::kAllGuesses, Pass::kPrefixGuesses, Pass::kNoGuesses}) {
+    if (pass == Pass::kNoGuesses && !queries.empty()) CountProbe("burst_scan_repeated");
     std::vector<ScaledQuery> unproven_queries;
-    double max_standard_key = kNoGuess;
-    size_t max_count = is_speculative ? kFirstBatchSize : kMaxBatchSize;
     for (std::span remaining(queries); !remaining.empty() && !search.stop.stop_requested();) {
       const size_t similar_count =
           std::ranges::upper_bound(remaining, kMaxScaleRatio * remaining[0].min_scale, {},
                                    &ScaledQuery::min_scale) -
           remaining.begin();
       const size_t count = similar_count / (RoundUp(similar_count, max_count) / max_count);
-      max_standard_key = TopicScan(topic, remaining.first(count),
-                                   is_speculative ? std::optional(max_standard_key) : std::nullopt, search)
-                             .ScanTopic(unproven_queries);
+      std::optional<double> max_standard_key;
+      if (pass != Pass::kNoGuesses) max_standard_key = pass == Pass::kAllGuesses ? guess : kNoGuess;
+      const double next_guess =
+          TopicScan(topic, remaining.first(count), max_standard_key, search).ScanTopic(unproven_queries);
+      if (pass == Pass::kAllGuesses) guess = next_guess;
       remaining = remaining.subspan(count);
       max_count = kMaxBatchSize;
     }
     queries = std::move(unproven_queries);
   }
+  return guess;
 }
 
 }  // namespace snapknn::index

@@ -24,6 +24,8 @@ struct BurstSearch {
 };
 
 // Merges the items of `topic` into the hits of the queries at `query_indices`.
-void SearchBurstTopic(const BurstTopic& topic, std::span<const uint32_t> query_indices, BurstSearch& search);
+// `guess` is infinity or the result of an earlier call for the topic, and affects only the time.
+double SearchBurstTopic(const BurstTopic& topic, std::span<const uint32_t> query_indices, double guess,
+                        BurstSearch& search);
 
 }  // namespace snapknn::index
