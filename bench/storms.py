@@ -1,9 +1,10 @@
 """Measures storms one second before scheduled cutoffs, on nodes with the full size's 53,000 fans per core.
 
 Each argument, such as three=viral,edge, names a setup and its scenarios. The arguments run concurrently, each
-on a cluster of its own, and all lists that `snapknn bench` samples are verified. A line of the output has the
-lag in seconds, the core-seconds beyond those of a steady snapshot, and the write p99 in milliseconds.
-A cluster that paces a burst finishes it in the stage `hold`.
+on a cluster of its own, and all lists that `snapknn bench` samples are verified. For each stage, a line of
+the output has its snapshots, their largest lag in seconds, their core-seconds beyond those of as many steady
+snapshots, and the write p99 in milliseconds. A cluster that paces a burst finishes it in the stage `hold`,
+so the burst's cost is the sum of both stages.
 """
 
 import argparse
@@ -54,7 +55,8 @@ def measure_storms(experiment: str, options: argparse.Namespace) -> list[str]:
     return [
         f"{setup} {scenario['name']}: "
         + "; ".join(
-            f"{name} {stage['lag_max_ms'] / 1000:.2f} {stage['core_seconds'] - steady_core_seconds:.2f} "
+            f"{name} {stage['snapshot_count']:.0f} {stage['lag_max_ms'] / 1000:.2f} "
+            f"{stage['snapshot_count'] * (stage['core_seconds'] - steady_core_seconds):.2f} "
             f"{stage['write_p99_ms']:.0f}"
             for name, stage in scenario["stages"].items()
             if name != "after"
