@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "engine/steps/partition_steps.h"
 #include "engine/steps/scatter_step.h"
+#include "engine/steps/stored_deltas.h"
 #include "rpc/backpressure.h"
 
 namespace snapknn::engine {
@@ -226,6 +227,16 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
                 buffers_);
   if (receive_error_) throw Error(*receive_error_);
   inbox_.AddMessages(std::exchange(received_messages_, {}));
+  if (request.has_prepare()) {
+    for (StoredDeltaReader reader(inbox_); reader.HasDeltas();) {
+      co_await state_lock_.LendLock(
+          reader.ReadPage(runtime, dependencies_.segments, buffers_.GetPageBytes(), stop));
+      co_await RunStateJob([&](ParallelRunner& runner) {
+        state_lock_.AssertHeld();
+        reader.ApplyPage(shards_, runner);
+      });
+    }
+  }
   std::vector<Message> local_messages;
   const auto compute_and_send = [&]() -> Task<> {
     state_lock_.AssertHeld();
@@ -246,10 +257,14 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
     });
     if (stop.stop_requested()) co_return;
     const SegmentWriter writer{runtime, dependencies_.segments, request.publication().gc_generation(), stop};
+    const bool has_readers = std::ranges::any_of(segments, &PendingSegment::HasReader);
+    Outbox locations(*topology_, self_, /*uses_relays=*/false);
     co_await state_lock_.LendLock(RunConcurrently(runtime, segments.empty() ? 1 : 2, [&](size_t index) {
       return index == 0 ? outbox.DeliverMessages(runtime, dependencies_.rpc, stop, reply)
-                        : writer.StoreSegments(std::move(segments), reply);
+                        : writer.StoreSegments(std::move(segments), reply, &locations);
     }));
+    if (has_readers)
+      co_await state_lock_.LendLock(locations.DeliverMessages(runtime, dependencies_.rpc, stop, reply));
   };
   // Sending a page uses only the shards, and installing the previous one only the inbox and the member.
   const auto install_page = [&](ParallelRunner& runner) {

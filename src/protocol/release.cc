@@ -13,6 +13,7 @@ const Release& GetCurrentRelease() {
       release.field_versions[std::string("snapknn.pb.") + field] = kClusterVersion8;
     for (const uint8_t standby_kind : {25, 26, 27, 28})
       release.batch_kind_versions[standby_kind] = kClusterVersion8;
+    release.batch_kind_versions[29] = kClusterVersion8;  // StoredUserDelta.
     for (const std::string message : {"Send", "Install"}) {
       release.field_versions["snapknn.pb.StepRequest.TransferPartitions." + message + ".is_standby"] =
           kClusterVersion8;

@@ -105,8 +105,13 @@ uint32_t SegmentClient::CountRemoteCopies(const pb::StoredSegment& stored) const
   return stored.holders_size() - std::ranges::count(stored.holders(), self_, &pb::Holder::node);
 }
 
-std::vector<rpc::NodeId> SegmentClient::ListCandidates() {
-  std::vector<rpc::NodeId> nodes = OrderCopyCandidates(ring_, full_nodes_, runtime_.GetRandom());
+std::vector<rpc::NodeId> SegmentClient::ListCandidates(std::optional<rpc::NodeId> reader) {
+  // Each reader has one third holder, which bounds the node triples whose loss would lose data.
+  std::vector<rpc::NodeId> nodes =
+      OrderCopyCandidates(ring_, full_nodes_, reader ? *reader : runtime_.GetRandom());
+  if (const auto found = std::ranges::find(nodes, reader);
+      found != nodes.end() && found != nodes.begin() && !std::ranges::binary_search(full_nodes_, *found))
+    std::rotate(nodes.begin() + 1, found, found + 1);
   std::erase_if(avoid_until_, [&](const auto& entry) { return entry.second < runtime_.GetMonotonicTime(); });
   std::ranges::stable_partition(nodes, [&](rpc::NodeId node) {
     const pb::Member& member = topology_->GetMember(node);
@@ -146,7 +151,8 @@ Task<> SegmentClient::WriteCopy(net::Destination destination, std::weak_ptr<cons
 }
 
 Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std::vector<Section> sections,
-                                                    std::stop_token stop, Priority priority) {
+                                                    std::stop_token stop, Priority priority,
+                                                    std::optional<rpc::NodeId> reader) {
   if (!topology_) throw Error(ErrorCode::kBusy, "this node has not joined the cluster yet");
   const SegmentId id{gc_generation, runtime_.GetRandom()};
   SharedBytes bytes;
@@ -154,7 +160,7 @@ Task<pb::StoredSegment> SegmentClient::WriteSegment(uint64_t gc_generation, std:
                   [&] { bytes = ShareBytes(MoveIntoSegment(id, std::exchange(sections, {}))); });
 
   const std::shared_ptr<const rpc::Topology> topology = topology_;
-  std::vector<rpc::NodeId> candidates = ListCandidates();
+  std::vector<rpc::NodeId> candidates = ListCandidates(reader);
   const CopyRule rule(*topology);
   const size_t copy_count = rule.GetCopyCount();
   const auto progress = std::make_shared<WriteProgress>(WriteProgress{Signal(runtime_)});

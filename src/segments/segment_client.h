@@ -24,9 +24,11 @@ class SegmentClient {
   uint64_t GetCopiedBytes() const { return copied_bytes_; }
 
   // Returns once the nodes that have synced the segment satisfy CopyRule::CanCommit. They are in distinct
-  // failure domains where possible. Throws Error(kBusy) if too few sync it.
+  // failure domains where possible. Throws Error(kBusy) if too few sync it. A `reader` is about to read the
+  // segment, so it gets a copy unless it is slow, full or leaving.
   Task<pb::StoredSegment> WriteSegment(uint64_t gc_generation, std::vector<Section> sections,
-                                       std::stop_token stop = {}, Priority priority = Priority::kForeground);
+                                       std::stop_token stop = {}, Priority priority = Priority::kForeground,
+                                       std::optional<rpc::NodeId> reader = {});
 
   // Writes the only section of the uncommitted `stored` as a new segment, by a placement of at least
   // `min_epoch`. Throws Error(kBusy) if that fails.
@@ -57,7 +59,7 @@ class SegmentClient {
                    Priority priority = Priority::kForeground);
 
  private:
-  std::vector<rpc::NodeId> ListCandidates();
+  std::vector<rpc::NodeId> ListCandidates(std::optional<rpc::NodeId> reader);
   // Returns the live holders, in the order in which a read tries them.
   std::vector<rpc::NodeId> ListSources(const pb::SegmentLocation& location);
   // A transfer in parts ends early once nothing else refers to `bytes`.

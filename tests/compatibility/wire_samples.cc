@@ -130,7 +130,7 @@ void AddBatchKinds(Samples& samples) {
   AddBatches<Queries, QueryStarts, Hits, HitLimits, Balls>(samples, Neighbor{.distance = 1, .item_id = 2});
   AddBatches<StandbyBalls>(samples, Neighbor{.distance = 1, .item_id = 2});
   AddBatches<OwnerDigests>(samples, RowDigest{.row_count = 1, .checksum = 2});
-  AddBatches<UserDelta, ItemDelta>(samples, 'a');
+  AddBatches<UserDelta, ItemDelta, StoredUserDelta>(samples, 'a');
   AddBatches<ResidentItems, ResidentHotItems, StandbyItems>(samples, index::ItemVersion::kPublished);
   AddBatches<RescoreRequests>(samples, OldEntry{.user_id = 1, .distance = 2});
   AddBatches<DistanceChanges>(samples, 1.0);

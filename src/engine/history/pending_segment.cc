@@ -1,9 +1,32 @@
 #include "engine/history/pending_segment.h"
 
+#include <ranges>
+
+#include "base/bytes.h"
 #include "base/probe.h"
+#include "engine/rows/batch_types.h"
 #include "protocol/records.h"
 
 namespace snapknn::engine {
+namespace {
+
+// Sends a row for each user section. `section_sizes` has the key and the size of each section.
+void SendLocation(Outbox& outbox, rpc::NodeId reader, uint64_t segment_index, const pb::StoredSegment& stored,
+                  std::span<const std::pair<uint64_t, uint64_t>> section_sizes) {
+  pb::SegmentLocation location;
+  *location.mutable_segment() = stored.segment();
+  for (const pb::Holder& holder : stored.holders()) location.add_nodes(holder.node());
+  for (const auto& [key, size] : section_sizes) {
+    const auto shard = static_cast<uint16_t>(key / 2);
+    if (key != GetUserSection(shard)) continue;
+    std::string row;
+    AppendValue(row, size);
+    row += location.SerializeAsString();
+    outbox.SendRowsDirectly<StoredUserDelta>({{&segment_index, 1}, {}, row}, reader, {.shard = shard});
+  }
+}
+
+}  // namespace
 
 void PendingSegment::AddSection(uint32_t shard, uint64_t key, std::string contents) {
   if (contents.empty()) return;
@@ -46,17 +69,26 @@ void PackDeltas(std::vector<PendingSegment>& segments, uint32_t shard, ShardDelt
   deltas.primary_deltas.resize(count);
   for (size_t index = 0; index < count; ++index) {
     // A segment has one section per key.
-    if (index > 0 || segments.empty() || segments.back().byte_count >= segment_bytes) segments.emplace_back();
-    PendingSegment& segment = segments.back();
+    const auto last =
+        std::ranges::find(segments.rbegin(), segments.rend(), deltas.reader, &PendingSegment::reader);
+    const bool is_new = index > 0 || last == segments.rend() || last->byte_count >= segment_bytes;
+    PendingSegment& segment = is_new ? segments.emplace_back(PendingSegment{.reader = deltas.reader}) : *last;
     segment.AddSection(shard, GetUserSection(shard), std::move(user_sections[index]));
     segment.AddSection(shard, GetPrimarySection(shard), std::move(deltas.primary_deltas[index]));
     segment.new_item_count += std::exchange(deltas.new_item_count, 0);
   }
 }
 
-Task<> SegmentWriter::StoreSegments(std::vector<PendingSegment> segments, pb::StepReply& reply) const {
+Task<> SegmentWriter::StoreSegments(std::vector<PendingSegment> segments, pb::StepReply& reply,
+                                    Outbox* outbox) const {
   // A node with more threads has larger rounds, which have more segments.
-  const size_t concurrency = std::max<size_t>(2, runtime.GetParallelRunner().GetThreadCount() / 4);
+  size_t concurrency = std::max<size_t>(2, runtime.GetParallelRunner().GetThreadCount() / 4);
+  // Each reader has segments of its own, which are smaller.
+  constexpr size_t kMaxSmallSegmentBytes = 4 << 20;
+  if (std::ranges::any_of(segments, &PendingSegment::HasReader) &&
+      std::ranges::max(segments | std::views::transform(&PendingSegment::byte_count)) <=
+          kMaxSmallSegmentBytes)
+    concurrency *= 2;
   std::vector<pb::StepReply::Deltas*> entries;
   for (const PendingSegment& segment : segments) {
     entries.push_back(segment.has_changed_users ? reply.mutable_changed_users() : reply.add_deltas());
@@ -65,8 +97,13 @@ Task<> SegmentWriter::StoreSegments(std::vector<PendingSegment> segments, pb::St
   const auto store_segment = [&](size_t index) -> Task<> {
     if (!segments[index].section_parts.empty())
       co_await RunJob(runtime, Pool::kStorage, [&] { segments[index].LoadSections(); });
-    const pb::StoredSegment stored =
-        co_await client.WriteSegment(gc_generation, std::move(segments[index].sections), stop, priority);
+    const std::optional<rpc::NodeId> reader = segments[index].reader;
+    std::vector<std::pair<uint64_t, uint64_t>> section_sizes;
+    for (const segments::Section& section : segments[index].sections)
+      section_sizes.emplace_back(section.key, section.contents.size());
+    const pb::StoredSegment stored = co_await client.WriteSegment(
+        gc_generation, std::move(segments[index].sections), stop, priority, reader);
+    if (reader) SendLocation(*outbox, *reader, index, stored, section_sizes);
     *entries[index]->mutable_stored() = stored;
     if (segments[index].has_changed_users) co_return;
     pb::Counters counters;

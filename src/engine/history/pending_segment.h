@@ -2,6 +2,7 @@
 #pragma once
 
 #include "engine/rows/buffer_store.h"
+#include "engine/rows/exchange.h"
 #include "protocol/step.pb.h"
 #include "segments/segment_client.h"
 
@@ -20,6 +21,7 @@ struct PendingSegment {
   void AddSection(uint32_t shard, uint64_t key, std::vector<Buffer> parts);
   // Moves those parts into `sections`. May wait for the disk.
   void LoadSections();
+  bool HasReader() const { return reader.has_value(); }
 
   // The segment serves KNN.CHANGES. Its key for a shard is the shard's index.
   bool has_changed_users = false;
@@ -28,6 +30,7 @@ struct PendingSegment {
   std::map<size_t, std::vector<Buffer>> section_parts;  // The key is an index into `sections`.
   size_t byte_count = 0;
   uint64_t new_item_count = 0;
+  std::optional<rpc::NodeId> reader;  // See ShardDeltas.
 };
 
 // The changes of one shard in one round. The deltas of each kind apply in order.
@@ -35,17 +38,21 @@ struct ShardDeltas {
   std::vector<Buffer> user_deltas;
   std::vector<std::string> primary_deltas;
   uint64_t new_item_count = 0;
+  // This node, the shard's backup, will read the user deltas from their segments.
+  std::optional<rpc::NodeId> reader = {};
 };
 
-// Adds a shard's deltas to the last segment and to new ones. Consecutive user deltas share a section of at
-// most `segment_bytes`, and a segment is closed once it has that size.
+// Adds a shard's deltas to the last segment with their reader and to new ones. Consecutive user deltas share
+// a section of at most `segment_bytes`, and a segment is closed once it has that size.
 void PackDeltas(std::vector<PendingSegment>& segments, uint32_t shard, ShardDeltas deltas,
                 size_t segment_bytes);
 
 // Writes the segments of one step.
 struct SegmentWriter {
-  // Makes the segments durable and appends them to `reply`, in order.
-  Task<> StoreSegments(std::vector<PendingSegment> segments, pb::StepReply& reply) const;
+  // Makes the segments durable and appends them to `reply`, in order. The segments' readers get their
+  // StoredUserDelta rows through `outbox`.
+  Task<> StoreSegments(std::vector<PendingSegment> segments, pb::StepReply& reply,
+                       Outbox* outbox = nullptr) const;
 
   Runtime& runtime;
   segments::SegmentClient& client;

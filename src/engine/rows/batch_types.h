@@ -95,7 +95,11 @@ using StandbyBalls = BatchType<27, Neighbor>;
 // An owner sends it the digests of its partitions of one region. The ID of a row is the shard.
 using OwnerDigests = BatchType<28, RowDigest>;
 
-constexpr size_t kBatchKindCount = 29;
+// In place of UserDelta, a backup may get the location of the deltas (steps/stored_deltas.h). The row has the
+// size of the shard's user section as a uint64, and a pb::SegmentLocation.
+using StoredUserDelta = BatchType<29, char>;
+
+constexpr size_t kBatchKindCount = 30;
 
 // The volume of these kinds follows a round's hits, which its input does not bound, or all nodes may send
 // them to the same few. Their messages are therefore spillable, and their receivers read them in pages. One

@@ -41,8 +41,8 @@ void ReverseTable::BuildTable(ListScanner scan_lists, ParallelRunner& runner) {
 }
 
 void ReverseTable::AddHotEntries(uint32_t slot, std::span<const uint64_t> item_ids) {
-  // Fewer entries take less memory as postings.
-  constexpr size_t kMinEntryCount = 16;
+  // Fewer entries take under half of the memory as postings.
+  constexpr size_t kMinEntryCount = 8;
   if (!IsBuilt()) return;
   if (item_ids.size() < kMinEntryCount && !hot_hashes_.contains(slot)) {
     for (const uint64_t id : item_ids) AddEntry(slot, id);

@@ -346,7 +346,9 @@ void UserShard::EditHotEntries(Slot slot, const UserEdit& edit, const ListView& 
                                size_t delta_factor) {
   // The ID table of a burst is a tenth of this size.
   constexpr size_t kMaxWidenedBytes = 4'000'000;
+  const size_t old_delta_bytes = open_delta_.GetSize();
   RecordEdit(edit);
+  changes_.hot_edit_bytes += open_delta_.GetSize() - old_delta_bytes;
   if (open_delta_.GetSize() >= kMaxWidenedBytes ||
       open_delta_.GetSize() / std::max<size_t>(delta_factor, 1) >= delta_bytes_)
     CloseFullDelta();

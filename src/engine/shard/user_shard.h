@@ -160,6 +160,7 @@ class UserShard {
     std::vector<Buffer> deltas;              // The deltas must be applied in this order.
     std::vector<uint64_t> removed_ball_ids;  // IDs may repeat, or belong to a ball that was never sent.
     std::vector<Slot> new_ball_slots;  // Slots may repeat, or belong to a user that is no longer kReady.
+    size_t hot_edit_bytes = 0;         // EditHotEntries has written this part of the deltas.
   };
   Changes TakeChanges();
   void ApplyDelta(std::string_view delta);

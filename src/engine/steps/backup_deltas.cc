@@ -35,7 +35,7 @@ void SendBackupDeltas(StepContext& context, uint32_t shard, const ShardDeltas& d
   const rpc::NodeId backup = context.topology.GetBackup(shard);
   if (backup == context.topology.GetPrimary(shard)) return;
   const BatchTarget target{.shard = static_cast<uint16_t>(shard)};
-  for (uint64_t index = 0; index < deltas.user_deltas.size(); ++index)
+  for (uint64_t index = 0; !deltas.reader && index < deltas.user_deltas.size(); ++index)
     context.outbox.SendRowsDirectly<UserDelta>({{&index, 1}, {}, *deltas.user_deltas[index].ReadBytes()},
                                                backup, target);
   if (!HasStandbyShards(context.topology)) return;

@@ -11,7 +11,7 @@ inline bool HasStandbyShards(const rpc::Topology& topology) {
   return topology.GetPlacement().cluster_version() >= kClusterVersion8;
 }
 
-// Does nothing if `shard` has no backup.
+// Does nothing if `shard` has no backup, and omits the user deltas if they have a reader.
 void SendBackupDeltas(StepContext& context, uint32_t shard, const ShardDeltas& deltas);
 
 // Edits the users of the backups, as part of the open round.

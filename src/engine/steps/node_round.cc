@@ -7,6 +7,7 @@
 #include "engine/steps/hot_label_budget.h"
 #include "engine/steps/partition_steps.h"
 #include "engine/steps/route_step.h"
+#include "engine/steps/stored_deltas.h"
 
 namespace snapknn::engine {
 namespace {
@@ -44,8 +45,10 @@ ShardDeltas FinishShard(StepContext& context, Shard& shard, ShardChanges& shard_
       SendPartitionChanges(context, shard, shard_changes.items, shard_changes.item_region_masks, changes);
   shard_changes.new_ball_slots = std::move(changes.new_ball_slots);
   const ItemChanges& item_changes = shard_changes.items;
+  const bool has_reader = ReadsStoredDeltas(context.topology, shard.index, changes, delta_bytes);
   ShardDeltas deltas{std::move(changes.deltas), item_changes.EncodeDeltas(delta_bytes),
                      item_changes.inserted.GetSize()};
+  if (has_reader) deltas.reader = context.topology.GetBackup(shard.index);
   if (deltas.primary_deltas.size() > 1) CountProbe("item_delta_split");
   for (size_t index = 0; const std::string& delta : shard.exclusions->TakeDeltas(delta_bytes)) {
     if (index == deltas.primary_deltas.size()) deltas.primary_deltas.emplace_back();
