@@ -1,5 +1,7 @@
 #include "base/file_system.h"
 
+#include "base/error.h"
+
 namespace snapknn {
 namespace {
 
@@ -20,6 +22,19 @@ class BufferedFileWriter : public FileWriter {
 
 std::unique_ptr<FileWriter> FileSystem::CreateWriter(const std::string& name, uint64_t /*size*/) {
   return std::make_unique<BufferedFileWriter>(*this, name);
+}
+
+void FileSystem::AppendToFile(const std::string& name, uint64_t offset, std::string_view bytes,
+                              bool /*syncs*/) {
+  std::string contents = offset == 0 ? "" : ReadFile(name, 0, UINT64_MAX);
+  RequireFileSize(name, contents.size(), offset);
+  WriteFile(name, contents.append(bytes));
+}
+
+void FileSystem::RequireFileSize(const std::string& name, uint64_t size, uint64_t offset) {
+  if (size != offset)
+    throw Error(ErrorCode::kStorage, "cannot append to '{}' at offset {}: it has {} bytes", name, offset,
+                size);
 }
 
 }  // namespace snapknn

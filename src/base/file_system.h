@@ -1,4 +1,5 @@
-// A flat directory of immutable files. Protocol code reaches the disk only through FileSystem.
+// A flat directory of files that are immutable or only grow. Protocol code reaches the disk only through
+// FileSystem.
 #pragma once
 
 #include <cstdint>
@@ -38,6 +39,12 @@ class FileSystem {
   // Starts a file of `size` bytes. The default writer collects them in memory and calls WriteFile.
   virtual std::unique_ptr<FileWriter> CreateWriter(const std::string& name, uint64_t size);
 
+  // Appends to a file of `offset` bytes, or creates it if that is 0. After a failure or a power loss, the
+  // file may be missing or have any contents. `syncs` also writes it back, and drops it from the page cache.
+  // The default implementation rewrites the file.
+  virtual void AppendToFile(const std::string& name, uint64_t offset, std::string_view bytes, bool syncs);
+  virtual uint64_t GetFileSize(const std::string& name) { return ReadFile(name, 0, UINT64_MAX).size(); }
+
   // Returns up to `size` bytes from `offset`; fewer only at the end of the file.
   virtual std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) = 0;
 
@@ -49,6 +56,9 @@ class FileSystem {
 
   // Unlike the other methods, this one never blocks. The usage includes the node's scratch file.
   virtual DiskUsage GetDiskUsage() const { return {}; }
+
+ protected:
+  static void RequireFileSize(const std::string& name, uint64_t size, uint64_t offset);
 };
 
 }  // namespace snapknn

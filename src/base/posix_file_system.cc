@@ -190,6 +190,26 @@ std::unique_ptr<FileWriter> PosixFileSystem::CreateWriter(const std::string& nam
   return OpenWriter(name, size, [](Writer& writer) { writer.AllocateBlocks(); });
 }
 
+void PosixFileSystem::AppendToFile(const std::string& name, uint64_t offset, std::string_view bytes,
+                                   bool syncs) {
+  const PosixFile file(GetPath(name), O_WRONLY | O_APPEND | (offset == 0 ? O_CREAT : 0));
+  RequireFileSize(name, file.GetSize(), offset);
+  const uint64_t added_bytes = RoundUpToBlocks(offset + bytes.size()) - RoundUpToBlocks(offset);
+  if (added_bytes > 0) {
+    quota_.ChargeFile(added_bytes);
+    const MutexLock lock(mutex_);
+    charged_bytes_[name] += added_bytes;
+  }
+  file.Write(bytes);
+  if (!syncs) return;
+  file.Sync();
+  file.DropCache();
+}
+
+uint64_t PosixFileSystem::GetFileSize(const std::string& name) {
+  return PosixFile(GetPath(name), O_RDONLY).GetSize();
+}
+
 std::string PosixFileSystem::ReadFile(const std::string& name, uint64_t offset, uint64_t size) {
   return PosixFile(GetPath(name), O_RDONLY).Read(offset, size);
 }

@@ -27,6 +27,9 @@ class PosixFileSystem : public FileSystem {
   void WriteFile(const std::string& name, std::string_view contents) override;
   // Allocates all blocks at once, so that no later part finds the file system full.
   std::unique_ptr<FileWriter> CreateWriter(const std::string& name, uint64_t size) override;
+  // Uses neither the reserve nor a spare file.
+  void AppendToFile(const std::string& name, uint64_t offset, std::string_view bytes, bool syncs) override;
+  uint64_t GetFileSize(const std::string& name) override;
   std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override;
   void RemoveFile(const std::string& name) override;
   std::vector<std::string> ListFiles() override;

@@ -20,7 +20,10 @@ Engine::Engine(Dependencies dependencies, std::string node_name, const ClusterCo
       loads_(dependencies_.runtime, dependencies_.segments, dependencies_.fetch_manifest,
              dependencies_.row_cache, config, tuning),
       state_lock_(dependencies_.runtime),
-      member_(std::make_unique<GroupMember>(config.space, dependencies_.row_cache, tuning.index)) {
+      member_(std::make_unique<GroupMember>(config.space, dependencies_.row_cache, tuning.index)),
+      images_({dependencies_.runtime, dependencies_.image_directory, dependencies_.row_cache, state_lock_,
+               member_, publication_},
+              config, tuning) {
   rpc::ServeWithinBudget(dependencies_.rpc, rpc::Method::kDeliverRows,
                          std::max(tuning.round_buffer_bytes, kMinDeliveryBudgetBytes),
                          std::bind_front(&Engine::ReceiveMessage, this));
@@ -271,10 +274,19 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
     state_lock_.AssertHeld();
     member_->InstallPage(inbox_, request.transfer_partitions().install(), runner);
   };
-  co_await RunConcurrently(runtime, request.transfer_partitions().has_install() ? 2 : 1, [&](size_t index) {
+  const bool has_install = request.transfer_partitions().has_install();
+  const bool is_logged = request.has_match() || request.has_prepare();
+  if (is_logged) images_.BeginRound(round_->GetId());
+  Inbox logged_inbox = is_logged ? inbox_ : Inbox();
+  pb::StepReply image_reply;
+  co_await RunConcurrently(runtime, has_install || is_logged ? 2 : 1, [&](size_t index) {
     state_lock_.AssertHeld();
-    return index == 0 ? compute_and_send() : RunStateJob(install_page);
+    if (index == 0) return compute_and_send();
+    if (has_install && !request.transfer_partitions().install().is_standby())
+      return RunStateJob(install_page);
+    return UpdateImages(request, std::move(logged_inbox), image_reply);
   });
+  reply.MergeFrom(image_reply);
   for (const pb::PageReport::Delivery& delivery : reply.page().deliveries())
     sent_partition_bytes_ +=
         delivery.row_count() * (sizeof(float) * config_.space.dimension + sizeof(uint64_t));
@@ -304,6 +316,7 @@ Task<> Engine::CommitRound() {
   ParallelRunner& runner = dependencies_.runtime.GetParallelRunner();
   co_await RunJob(dependencies_.runtime, Pool::kCompute,
                   [&] { std::exchange(round, nullptr)->CommitRound(runner); });
+  images_.CommitRound(committed_round_);
   co_await ReclaimVersions();
 }
 

@@ -5,6 +5,7 @@
 
 #include "engine/history/checkpoint_reader.h"
 #include "engine/history/shard_load_scheduler.h"
+#include "engine/images/image_manager.h"
 #include "engine/rows/state_lock.h"
 #include "engine/steps/node_round.h"
 #include "engine/steps/owner_digest_sender.h"
@@ -22,6 +23,7 @@ class Engine {
     segments::SegmentClient& segments;
     ShardLoadScheduler::ManifestFetcher fetch_manifest;
     row_store::RowCache& row_cache;
+    ImageDirectory& image_directory;
   };
 
   Engine(Dependencies dependencies, std::string node_name, const ClusterConfig& config, const Tuning& tuning);
@@ -98,6 +100,10 @@ class Engine {
   std::vector<PendingSegment> DispatchStep(StepContext& context, const pb::StepRequest& request,
                                            std::span<WriteBatchParts> write_batches)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
+  // Runs beside a match step, a prepare step or a standby install. `inbox` is a copy from before the first
+  // two.
+  Task<> UpdateImages(const pb::StepRequest& request, Inbox inbox, pb::StepReply& reply)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   Task<> CommitRound() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   Task<> AbortRound() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   Task<> ReclaimVersions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
@@ -155,6 +161,7 @@ class Engine {
   Shards shards_;
   std::vector<std::shared_ptr<const UserShard>> users_by_shard_;  // A shard that is not held has null.
   std::unique_ptr<GroupMember> member_;
+  ImageManager images_;
   RegionMaps region_maps_;
   // The state contains this committed round, and the round of the newest snapshot up to it.
   pb::RoundId committed_round_;

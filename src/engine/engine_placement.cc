@@ -43,6 +43,7 @@ Task<> Engine::ApplyExclusion(const pb::StepRequest::Configure& request, std::st
   loads_.RetainLoads({});
   DropShards(/*drops_all=*/true);
   ball_count_ = 0;
+  images_.ClearTopology();
   co_await ReplaceMember();
   co_await LoadRegionMaps(request, stop);
 }
@@ -70,7 +71,11 @@ Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& req
       shard.users->SetIsPrimary(topology_->GetPrimary(index) == self_);
     member_->ApplyTopology(*topology_, self_, reply);
   });
-  co_await LoadShards(stop);
+  co_await RunConcurrently(dependencies_.runtime, 2, [&](size_t task) {
+    state_lock_.AssertHeld();
+    return task == 0 ? images_.ApplyTopology(topology_, self_, committed_round_) : LoadShards(stop);
+  });
+  member_->ListMissingPartitions(reply);
   configured_epoch_ = topology_->GetEpoch();
   co_await LoadRegionMaps(request, stop);
   *reply.mutable_standbys() = ReportStandbys();

@@ -25,8 +25,20 @@ Task<> Engine::InstallStandbyShards(std::stop_token stop) {
                                    std::bind_front(&Engine::InstallShard, this));
 }
 
+Task<> Engine::UpdateImages(const pb::StepRequest& request, Inbox inbox, pb::StepReply& reply) {
+  if (request.has_match()) {
+    co_await images_.LogMatchStep(std::move(inbox));
+  } else if (request.has_prepare()) {
+    co_await images_.LogPrepareStep(std::move(inbox), request.prepare().publishes());
+  } else if (request.transfer_partitions().install().lists_standby_partitions()) {
+    images_.ListMissingPartitions(reply);
+  } else {
+    co_await images_.InstallPage(inbox_, request.transfer_partitions().install());
+  }
+}
+
 pb::StandbyReport Engine::ReportStandbys() const {
-  pb::StandbyReport report;
+  pb::StandbyReport report = images_.GetReport();
   const auto is_missing = [&](const auto& entry) { return !loads_.HasLoaded(entry.first, entry.second); };
   report.set_missing_shard_count(std::ranges::count_if(ListMissingStandbyShards(), is_missing));
   return report;
@@ -55,6 +67,9 @@ Task<> Engine::PrepareForPromotion() {
     }
     return users;
   };
+  co_await state_lock_.RunBesideWaits([&]() -> Task<> {
+    if (!stop.stop_requested()) co_await images_.StartPreloads(suspect_);
+  });
   // If the suspect recovers, its round waits for one table per thread at most.
   const size_t batch_size = runtime.GetParallelRunner().GetThreadCount();
   for (size_t first = 0; first < list_shards().size(); first += batch_size) {
@@ -75,6 +90,7 @@ Task<> Engine::PrepareForPromotion() {
     state_lock_.AssertHeld();
     if (stop.stop_requested()) co_return;
     CountProbe("suspicion_ended");
+    images_.DropPreloads();
     co_await RunStateJob([users = list_shards()](ParallelRunner&) {
       for (const auto& shard_users : users) shard_users->SetIsPrimary(false);
     });

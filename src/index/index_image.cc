@@ -104,6 +104,7 @@ std::optional<RowId> IndexImageWriter::WriteRowSection(Table& source, RowId firs
   // The first pass has each row once, so its sections keep the order of the file.
   std::vector<uint32_t>& numbers = source.manifest.row_sections;
   numbers.insert(is_first_pass ? numbers.end() : numbers.begin(), AddSection(std::move(output)));
+  source.has_rewritten_rows |= !is_first_pass;
   source.written_row_count += columns.rows.size();
   return next_row;
 }

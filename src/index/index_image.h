@@ -29,6 +29,8 @@ class IndexImageWriter {
       : items_(items), balls_(balls), section_bytes_(section_bytes) {}
 
   bool IsFinished() const { return is_finished_; }
+  // If this holds, the sections may have balls that were removed during the writing.
+  bool HasRewrittenBalls() const { return std::ranges::any_of(tables_[1], &Table::has_rewritten_rows); }
   // Returns the next sections, which total about `max_bytes`. They may be none, if a refit had to advance, or
   // if only the last call remains: that needs `may_finish`, and no staged item. Throws Error(kStorage), or
   // Error(kTryAgain) if the rows change faster than they are written.
@@ -50,6 +52,7 @@ class IndexImageWriter {
     std::optional<IndexImageCodec::Outline> outline;
     size_t next_subtree = 0;
     uint64_t written_row_count = 0;
+    bool has_rewritten_rows = false;
   };
 
   // These methods return false if the budget or a refit has ended the call.

@@ -69,7 +69,18 @@ void WriteNode(const TreeNode& node, ImageOutput& output) {
   }
   YieldIfDue();
   output.TransferValues(box, end_position, changed_row_count, has_unsorted_leaf.load());
-  for (const CodeBlock& block : blocks) TransferBlock(output, block);
+  for (const CodeBlock& block : blocks) {
+    if (changed_row_count == 0 || std::ranges::count(block.rows, kNoRow) == 0) {
+      TransferBlock(output, block);
+      continue;
+    }
+    // An unused column may still have the codes of a deleted user.
+    CodeBlock copy = block;
+    for (size_t index = 0; index < copy.codes.size(); ++index) {
+      if (block.rows[index % kernel::kBlockRowCount] == kNoRow) copy.codes[index] = 0;
+    }
+    TransferBlock(output, copy);
+  }
 }
 
 // The nodes become stale, so that a refresh computes the boxes and the row counts of the inner ones.
@@ -165,7 +176,6 @@ uint64_t IndexImageCodec::HashCell(const Cell& cell) {
 
 IndexImageCodec::Outline IndexImageCodec::WriteOutline(const CodeIndex& codes, size_t subtree_row_count,
                                                        ImageOutput& output) {
-  output.TransferVector(codes.GetJoinHistory().GetQuerySample());
   output.TransferValues(codes.generation_ != nullptr);
   if (!codes.generation_) return {};
   TransferStatistics(output, codes.statistics_);
@@ -192,11 +202,6 @@ IndexImageCodec::Outline IndexImageCodec::WriteOutline(const CodeIndex& codes, s
 std::vector<IndexImageCodec::SubtreeTarget> IndexImageCodec::ReadOutline(CodeIndex& codes,
                                                                          const RowTable& table,
                                                                          ImageInput& input) {
-  std::vector<float> queries;
-  input.TransferVector(queries);
-  const size_t dimension = codes.GetSpace().dimension;
-  for (size_t offset = 0; offset < queries.size(); offset += dimension)
-    codes.GetJoinHistory().RecordQueries({&queries[offset], dimension});
   codes.locator_->SetRowIdLimit(table.GetStore().GetRowIdLimit());
   if (!input.TakeValue<bool>()) return {};
 

@@ -29,7 +29,8 @@ class IndexImageCodec {
   // kNoRow is omitted.
   using BlockTranslator = absl::FunctionRef<void(CodeBlock&)>;
 
-  // Covers the newest generation. A subtree has at most `subtree_row_count` rows or one leaf.
+  // Covers the newest generation, but not the sampled queries, which may be the vectors of deleted users. A
+  // subtree has at most `subtree_row_count` rows or one leaf.
   static Outline WriteOutline(const CodeIndex& codes, size_t subtree_row_count, ImageOutput& output);
   // Writes the subtrees from `first` on until `output` has `min_bytes`, and returns the index after the last
   // one. A subtree whose address has become invalid is written without rows.

@@ -86,11 +86,19 @@ void DataDirectory::PersistMarker() {
 
 void DataDirectory::WriteFile(const std::string& name, std::string_view contents) {
   PersistMarker();
+  release_space_(contents.size());
   files_.WriteFile(name, contents);
+}
+
+void DataDirectory::AppendToFile(const std::string& name, uint64_t offset, std::string_view bytes,
+                                 bool syncs) {
+  PersistMarker();
+  files_.AppendToFile(name, offset, bytes, syncs);
 }
 
 std::unique_ptr<FileWriter> DataDirectory::CreateWriter(const std::string& name, uint64_t size) {
   PersistMarker();
+  release_space_(size);
   return files_.CreateWriter(name, size);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 
 #include "base/file_system.h"
 #include "base/mutex.h"
@@ -31,8 +32,15 @@ class DataDirectory : public FileSystem {
   // an empty string.
   std::string TestDisk();
 
+  // `release_space` gets the size of each new file that is no image, before it is written.
+  void SetSpaceReleaser(std::function<void(uint64_t)> release_space) {
+    release_space_ = std::move(release_space);
+  }
+
   void WriteFile(const std::string& name, std::string_view contents) override;
   std::unique_ptr<FileWriter> CreateWriter(const std::string& name, uint64_t size) override;
+  void AppendToFile(const std::string& name, uint64_t offset, std::string_view bytes, bool syncs) override;
+  uint64_t GetFileSize(const std::string& name) override { return files_.GetFileSize(name); }
   std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override {
     return files_.ReadFile(name, offset, size);
   }
@@ -45,6 +53,7 @@ class DataDirectory : public FileSystem {
   void PersistMarker();
 
   FileSystem& files_;
+  std::function<void(uint64_t)> release_space_ = [](uint64_t) {};
   // These two describe the directory as the process found it.
   std::vector<uint64_t> stored_cluster_ids_;
   bool has_data_ = false;

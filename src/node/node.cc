@@ -45,10 +45,14 @@ class ClusterNode : public Node {
       engine_.ObservePublication(ParseMessage<pb::Publication>(request));
       return std::string();
     });
+    directory_.SetSpaceReleaser([this](uint64_t byte_count) { image_directory_.ReleaseSpace(byte_count); });
     link_.SetUsageReporter([this](pb::NodeStatus& usage) {
       usage.mutable_lookup_counts()->Assign(lookup_histogram_.counts.begin(), lookup_histogram_.counts.end());
       usage.set_moved_bytes(engine_.GetMovedBytes() + segments_.GetCopiedBytes());
       usage.set_version(SNAPKNN_VERSION);
+      // Images yield their space to segments, so the coordinator may count it as free.
+      const uint64_t image_bytes = image_directory_.GetImageBytes();
+      usage.set_disk_bytes(std::max(usage.disk_bytes(), image_bytes + store_.GetDiskBytes()) - image_bytes);
       usage.set_spilled_bytes(row_cache_.GetSpilledBytes());
     });
     SpawnTask(runtime_, [this]() -> Task<> {
@@ -392,6 +396,7 @@ class ClusterNode : public Node {
                 options_.release};
   rpc::StepForwarder step_forwarder_{runtime_, rpc_};
   DataDirectory directory_{environment_.file_system};
+  engine::ImageDirectory image_directory_{runtime_, directory_};
   segments::SegmentStore store_{runtime_, directory_, rpc_, options_.tuning};
   segments::SegmentClient segments_{runtime_, rpc_, store_, failure_timeout_};
   engine::ShardCompactor compactor_{runtime_, rpc_, segments_, row_cache_, options_.config, options_.tuning};
@@ -400,7 +405,7 @@ class ClusterNode : public Node {
                                   options_.config, options_.tuning};
   segments::RevisionFile revision_file_{runtime_, directory_};
   engine::Engine engine_{{runtime_, environment_.transport, rpc_, segments_,
-                          std::bind_front(&ClusterNode::FetchManifest, this), row_cache_},
+                          std::bind_front(&ClusterNode::FetchManifest, this), row_cache_, image_directory_},
                          options_.name,
                          options_.config,
                          options_.tuning};

@@ -31,6 +31,7 @@ Tuning CreateTuning(uint64_t memory_limit_bytes, size_t thread_count) {
   tuning.round_buffer_bytes = memory_limit_bytes / 32;
   tuning.max_round_load_bytes = memory_limit_bytes / 32;
   tuning.index.max_buffer_bytes = memory_limit_bytes / 32;
+  tuning.image_section_bytes = std::min(tuning.image_section_bytes, memory_limit_bytes / 1024);
   tuning.max_hot_index_bytes = memory_limit_bytes / 8;
   // The coordinator needs about 500 bytes per segment, so these take at most an eighth of its memory.
   tuning.max_unpacked_segment_count = std::min(tuning.max_unpacked_segment_count, memory_limit_bytes / 4000);

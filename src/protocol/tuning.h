@@ -93,6 +93,13 @@ struct Tuning {
   uint64_t min_search_call_bytes = 32 << 10;
   // The largest reply to a KNN.EXPORT without a cursor.
   uint64_t max_export_reply_bytes = UINT64_MAX;
+  // An index image is written or merged only if that saves the indexing of this many rows, about 0.1 s.
+  uint64_t min_image_row_count = 32'768;
+  // The unit in which the base of an image is written, verified and loaded.
+  uint64_t image_section_bytes = 1 << 20;
+  // While the rounds change rows at a rate that would replace all of them within this time, a node writes no
+  // image of its own partitions, and merges its standby images more rarely.
+  std::chrono::milliseconds min_image_lifetime{3'600'000};
   IndexTuning index;
 };
 

@@ -118,6 +118,31 @@ TEST_P(ListExactnessTest, RebuildThatLosesRowsIsRepeated) {
   WriteRemainingRows();
   DiscardMessages<engine::ResidentItems>(3);
   cluster_->KillProcess(GetPeer(0));
+  for (const size_t machine : cluster_->GetMachines()) {
+    for (const std::string& name : cluster_->GetDisk(machine).ListFiles()) {
+      if (name.starts_with("image-")) cluster_->GetDisk(machine).RemoveFile(name);
+    }
+  }
+  SearchAllUsers();
+  ExpectMismatch();
+  EXPECT_EQ(CountWrongLists(), 0);
+}
+
+TEST_P(ListExactnessTest, StandbyImageThatLacksRowsIsNotPromoted) {
+  WriteRemainingRows();
+  AdvanceTime(10s);
+  // These items change no list, so the discarded messages have no user deltas.
+  pb::WriteRequest request;
+  for (uint64_t id = 10'000; id < 10'050; ++id) {
+    AppendValue(*request.mutable_item_ids(), id);
+    AppendValue(*request.mutable_item_vectors(), static_cast<float>(id));
+  }
+  DiscardMessages<engine::StandbyItems>(SIZE_MAX);
+  ASSERT_TRUE(RunCall(SendWrite(coordinator_, request)).IsOk());
+  PublishSnapshot();
+  DiscardMessages<engine::StandbyItems>(0);
+  PublishSnapshot();
+  cluster_->KillProcess(GetPeer(0));
   SearchAllUsers();
   ExpectMismatch();
   EXPECT_EQ(CountWrongLists(), 0);

@@ -85,7 +85,9 @@ TEST(LateStepTest, StepIsRefusedOnceALaterRoundIsCommitted) {
   row_store::RowCache row_cache;
   const ClusterConfig config{.space = {.dimension = 1}, .k = 1};
   const Tuning tuning;
-  engine::Engine engine({*process, transport, rpc, segments, nullptr, row_cache}, "node", config, tuning);
+  engine::ImageDirectory images(*process, disk);
+  engine::Engine engine({*process, transport, rpc, segments, nullptr, row_cache, images}, "node", config,
+                        tuning);
 
   pb::Publication publication;
   publication.mutable_revision()->set_sequence(1);

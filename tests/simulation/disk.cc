@@ -6,14 +6,32 @@
 
 namespace snapknn::simulation {
 
-void Disk::WriteFile(const std::string& name, std::string_view contents) {
-  scheduler_.TraceBytes(name);
-  scheduler_.TraceBytes(contents);
+void Disk::RequireSpace(const std::string& name, size_t size) {
   if (conditions_.is_full) throw Error(ErrorCode::kStorage, "cannot write '{}': no space left", name);
-  if (conditions_.limit_bytes > 0 && GetDiskUsage().used_bytes + contents.size() > conditions_.limit_bytes) {
+  if (conditions_.limit_bytes > 0 && GetDiskUsage().used_bytes + size > conditions_.limit_bytes) {
     ++refused_file_count_;
     throw Error(ErrorCode::kStorage, "cannot write '{}': it exceeds the disk's limit", name);
   }
+}
+
+// The bytes are not traced, because their checksums depend on the build.
+void Disk::AppendToFile(const std::string& name, uint64_t offset, std::string_view bytes, bool /*syncs*/) {
+  scheduler_.TraceBytes(name);
+  RequireSpace(name, bytes.size());
+  const auto file = directory_.files.find(name);
+  std::string contents = file == directory_.files.end() ? "" : *file->second;
+  RequireFileSize(name, contents.size(), offset);
+  const bool fails = DrawFailure();
+  contents += bytes.substr(0, fails ? scheduler_.GetRandom().DrawIndex(bytes.size()) : bytes.size());
+  SetFileWithoutSync(name, ShareBytes(std::move(contents)));
+  if (fails) throw Error(ErrorCode::kStorage, "cannot append to '{}': I/O error", name);
+  scheduler_.PassFaultPoint(machine_);
+}
+
+void Disk::WriteFile(const std::string& name, std::string_view contents) {
+  scheduler_.TraceBytes(name);
+  scheduler_.TraceBytes(contents);
+  RequireSpace(name, contents.size());
   if (DrawFailure()) {
     if (scheduler_.GetRandom().DrawBool()) SetFileWithoutSync(name, ShareBytes(std::string(contents)));
     throw Error(ErrorCode::kStorage, "cannot sync '{}': I/O error", name);

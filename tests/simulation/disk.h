@@ -28,6 +28,7 @@ class Disk : public FileSystem {
   Disk(Scheduler& scheduler, size_t machine) : scheduler_(scheduler), machine_(machine) {}
 
   void WriteFile(const std::string& name, std::string_view contents) override;
+  void AppendToFile(const std::string& name, uint64_t offset, std::string_view bytes, bool syncs) override;
   std::string ReadFile(const std::string& name, uint64_t offset, uint64_t size) override;
   void RemoveFile(const std::string& name) override;
   std::vector<std::string> ListFiles() override;
@@ -72,6 +73,7 @@ class Disk : public FileSystem {
     std::map<std::string, uint64_t> durable_corrupt_files;
   };
 
+  void RequireSpace(const std::string& name, size_t size);
   // Null `contents` remove the file.
   void SetFile(const std::string& name, SharedBytes contents);
   void SetFileWithoutSync(const std::string& name, SharedBytes contents);

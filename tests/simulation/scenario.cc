@@ -175,6 +175,12 @@ Scenario DrawScenario(Random& random) {
       random.DrawBool(scenario.faults.contains(Fault::kUpgrade) ? 0.5 : 0.05);
   if (random.DrawBool(0.3)) scenario.config.shard_hash = ShardHash::kSplitMix64;
   scenario.has_read_fences = random.DrawBool(0.3);
+  // With slow rounds, each tiny slice of an image would delay the rounds for as long as a step.
+  if (!scenario.has_slow_rounds_phase) {
+    scenario.tuning.min_image_row_count = random.DrawOneOf({1, 30, 30, 32'768});
+    scenario.tuning.image_section_bytes = random.DrawOneOf({400, 4000});
+    scenario.tuning.min_image_lifetime = random.DrawOneOf({0ms, 0ms, 10'000ms});
+  }
   return scenario;
 }
 

@@ -462,11 +462,15 @@ Task<> Script::CheckStorageBounds() {
   co_await RetryUntil([&](size_t) -> Task<bool> {
     const uint64_t snapshot = co_await PublishSnapshot();
     size_t file_count = 0;
+    size_t max_image_file_count = 0;
     uint64_t byte_count = 0;
     uint64_t corrupt_byte_count = 0;  // A node counts such a file with its original size, or not at all.
     for (const size_t machine : cluster_.GetMachines()) {
       const Disk::Image& files = cluster_.GetDisk(machine).GetImage();
-      file_count = std::max(file_count, files.size());
+      const size_t image_file_count =
+          std::ranges::count_if(files, [](const auto& file) { return file.first.starts_with("image-"); });
+      file_count = std::max(file_count, files.size() - image_file_count);
+      max_image_file_count = std::max(max_image_file_count, image_file_count);
       for (const auto& [name, contents] : files) {
         if (!name.ends_with(".segment")) continue;
         const std::optional<uint64_t> original_size = cluster_.GetDisk(machine).GetOriginalSize(name);
@@ -486,7 +490,11 @@ Task<> Script::CheckStorageBounds() {
     const size_t row_count = CountMetadataRows("");
     spdlog::info("a disk has {} files, limit {}; the metadata has {} rows, limit {}", file_count,
                  max_file_count, row_count, max_row_count);
-    const bool are_counts_bounded = file_count <= max_file_count && row_count <= max_row_count;
+    // A node has an image per region and owner at most, with a base and a few logs.
+    const size_t image_count =
+        client_.GetLastStatus().snapshot().region_count() * cluster_.GetMachines().size();
+    const bool are_counts_bounded =
+        file_count <= max_file_count && row_count <= max_row_count && max_image_file_count <= 4 * image_count;
     co_return byte_count <= reported_bytes&& reported_bytes <=
         byte_count + corrupt_byte_count&& are_counts_bounded;
   });

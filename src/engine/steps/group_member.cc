@@ -187,12 +187,23 @@ void GroupMember::ApplyTopology(const rpc::Topology& topology, rpc::NodeId self,
   const std::map<BatchTarget, std::vector<Role>> roles = FindRoles(topology, self);
   next_page_ = {};
   std::erase_if(regions_, [&](const auto& entry) { return !roles.contains(entry.first); });
-  for (const auto& [key, region_roles] : roles) {
-    RegionPartitions& region =
-        regions_.try_emplace(key, space_, topology.GetShardMap(), cache_, tuning_).first->second;
-    region.SetRoles(region_roles);
-    for (uint32_t shard = 0; shard < topology.GetShardCount(); ++shard) {
-      const Role role = region_roles[shard];
+  for (const auto& [key, region_roles] : roles)
+    regions_.try_emplace(key, space_, topology.GetShardMap(), cache_, tuning_)
+        .first->second.SetRoles(region_roles);
+  ListMissingPartitions(reply);
+}
+
+RegionPartitions* GroupMember::FindRegion(BatchTarget key) {
+  const auto region = regions_.find(key);
+  return region == regions_.end() ? nullptr : &region->second;
+}
+
+void GroupMember::ListMissingPartitions(pb::StepReply& reply) {
+  reply.clear_missing_partitions();
+  reply.clear_incoming_partitions();
+  for (const auto& [key, region] : regions_) {
+    for (uint32_t shard = 0; shard < region.GetShardCount(); ++shard) {
+      const Role role = region.GetRole(shard);
       if (!region.IsMissing(shard, role)) continue;
       pb::Partitions& partitions =
           role == Role::kOwner ? *reply.add_missing_partitions() : *reply.add_incoming_partitions();
@@ -232,6 +243,7 @@ void GroupMember::CompletePartitions(const pb::StepRequest::TransferPartitions::
     std::vector<uint32_t> mismatched_shards;
     for (const uint32_t shard : request.completed_shards()) {
       if (!region.IsMissing(shard, role)) continue;
+      if (role == Role::kOwner) CountProbe("partition_rebuilt");
       const RowDigest digest = region.GetDigest(shard);
       const RowDigest expected = expected_digests[{key.region, shard}];
       if (digest == expected) {

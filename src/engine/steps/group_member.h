@@ -37,6 +37,12 @@ class GroupMember {
   // Hides the partitions that `self` no longer owns. Lists in `reply` those that it lacks, whether it owns
   // them or they are moving to it.
   void ApplyTopology(const rpc::Topology& topology, rpc::NodeId self, pb::StepReply& reply);
+  // Lists them again, after images have restored some.
+  void ListMissingPartitions(pb::StepReply& reply);
+  // A key has only a plan and a region.
+  const std::map<BatchTarget, RegionPartitions>& GetRegions() const { return regions_; }
+  // Returns null unless the node has a role in the region.
+  RegionPartitions* FindRegion(BatchTarget key);
   // Indexes the rows of the page that `request` names. A partition is complete only if it has the digest that
   // its primary has computed. Otherwise its rows are removed, and the method throws Error(kTryAgain), so that
   // the next epoch repeats the transfer. The same holds for the hot items.
@@ -83,7 +89,7 @@ class GroupMember {
   Space space_;
   row_store::RowCache& cache_;
   IndexTuning tuning_;
-  std::map<BatchTarget, RegionPartitions> regions_;  // A key has only a plan and a region.
+  std::map<BatchTarget, RegionPartitions> regions_;
   index::VersionedItemIndex hot_items_;
   BallSample ball_sample_;
   PageBatches next_page_;  // These batches arrived before the previous page was installed.

@@ -93,7 +93,7 @@ void RegionPartitions::AdoptPartitions(RegionPartitions source, std::span<const 
   // The largest indexes are the first, so that the fewest rows move. The pages of a transfer may have left
   // unindexed rows in the former ones.
   const bool is_largest = indexes_.empty() || source.CountRows() > indexes_.front()->CountRows();
-  if (is_largest && !indexes_.empty()) InsertPage({}, {}, 0, runner);
+  if (is_largest && !indexes_.empty()) IndexRows(0, runner);
   indexes_.insert(is_largest ? indexes_.begin() : indexes_.end(), std::move(source.indexes_.front()));
 }
 
@@ -129,6 +129,14 @@ uint64_t RegionPartitions::CountBalls(uint32_t shard) const {
   uint64_t count = 0;
   for (const auto& indexes : indexes_) count += indexes->CountBalls(shard);
   return count;
+}
+
+std::vector<uint32_t> RegionPartitions::ListOwnedShards() const {
+  std::vector<uint32_t> shards;
+  for (uint32_t shard = 0; shard < partitions_.size(); ++shard) {
+    if (partitions_[shard].role == Role::kOwner) shards.push_back(shard);
+  }
+  return shards;
 }
 
 bool RegionPartitions::HasOwnedPartition() const {
@@ -190,11 +198,25 @@ void RegionPartitions::PublishItems(ParallelRunner& runner) {
   for (const auto& indexes : indexes_) indexes->GetItems().PublishItems(runner);
 }
 
-void RegionPartitions::IndexBalls(ParallelRunner& runner) {
+void RegionPartitions::SampleBallQueries() {
   // The balls of an initial join are fitted before any item is matched.
   if (GetBalls().GetSize() > 0 && GetBalls().NeedsQueries())
     GetBalls().RecordQueries(GetItems().SampleVectors());
+}
+
+void RegionPartitions::IndexBalls(ParallelRunner& runner) {
+  SampleBallQueries();
   GetBalls().IndexBalls(runner);
+}
+
+void RegionPartitions::IndexRows(size_t upcoming_count, ParallelRunner& runner) {
+  const double ratio =
+      static_cast<double>(upcoming_count) / std::max<size_t>(indexes_.front()->CountRows(), 1);
+  SampleBallQueries();
+  runner.RunTasks(2, [&](size_t task) {
+    task == 0 ? GetItems().IndexPage(ratio * GetItems().GetSize(), runner)
+              : GetBalls().IndexPage(ratio * GetBalls().GetSize(), runner);
+  });
 }
 
 void RegionPartitions::InsertPage(std::span<const RowBatch<index::ItemVersion>> items,

@@ -41,10 +41,16 @@ class RegionPartitions {
 
   // Sets this member's role for the partition of each shard.
   void SetRoles(std::span<const Role> roles);
+  uint32_t GetShardCount() const { return partitions_.size(); }
+  Role GetRole(uint32_t shard) const { return partitions_[shard].role; }
   // Returns whether the partition has `role`, and lacks rows.
   bool IsMissing(uint32_t shard, Role role) const {
     return partitions_[shard].role == role && partitions_[shard].content == Content::kPartial;
   }
+  bool IsOwnedAndComplete(uint32_t shard) const {
+    return partitions_[shard].role == Role::kOwner && partitions_[shard].content == Content::kComplete;
+  }
+  std::vector<uint32_t> ListOwnedShards() const;
   void MarkComplete(uint32_t shard) { partitions_[shard].content = Content::kComplete; }
   // Takes constant time. The digest includes the staged changes.
   RowDigest GetDigest(uint32_t shard) const;
@@ -95,6 +101,8 @@ class RegionPartitions {
   void InsertPage(std::span<const RowBatch<index::ItemVersion>> items,
                   std::span<const RowBatch<Neighbor>> balls, std::optional<double> upcoming_ratio,
                   ParallelRunner& runner);
+  // Indexes the rows that InsertPage has left, unless they are too few a sample of `upcoming_count` more.
+  void IndexRows(size_t upcoming_count, ParallelRunner& runner);
   // Drops about `max_count` rows of the partitions that have moved away.
   void DropStaleRows(size_t max_count, ParallelRunner& runner);
 
@@ -113,6 +121,7 @@ class RegionPartitions {
   uint32_t GetShard(uint64_t id) const { return shard_map_.GetShard(id); }
   const Partition& GetPartition(uint64_t id) const { return partitions_[GetShard(id)]; }
   uint64_t CountBalls(uint32_t shard) const;
+  void SampleBallQueries();
 
   ShardMap shard_map_;
   std::vector<std::unique_ptr<PartitionIndexes>> indexes_;
