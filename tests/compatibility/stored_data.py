@@ -19,7 +19,7 @@ import numpy as np
 
 from tests.fault.network import run_command
 from tests.support.checked_cluster import CheckedCluster
-from tests.support.client import Client, call_with_retries, wait_until
+from tests.support.client import Client, call_with_retries, is_healthy, wait_until
 from tests.support.cluster import Cluster, run_snapknn
 from tests.support.stored_vectors import count_files_with_bytes, wait_until_erased
 from tests.support.write import NEVER, Write
@@ -156,6 +156,13 @@ def write_archive(path, directory):
             archive.add(directory / name, name)
 
 
+def finalize_upgrade(cluster, client):
+    wait_until(lambda: is_healthy(client.get_status()), "the cluster is healthy")
+    run_snapknn("upgrade", "finalize", "--endpoint", cluster.endpoints[0])
+    status = call_with_retries(client.get_status)
+    assert {node["max_cluster_version"] for node in status["nodes"]} == {status["cluster_version"]}
+
+
 def check_archive(path, directory):
     """Needs its own network namespace, since the stored cluster has fixed ports."""
     run_command("ip", "link", "set", "lo", "up")
@@ -201,6 +208,7 @@ def check_archive(path, directory):
         position = call_with_retries(lambda: checked.get_client().send_write(last_write, TOKEN))
         assert position == checked.get_client().get_record()["cutoff_position"] + 1
         checked.check_snapshot(20_000)
+        finalize_upgrade(cluster, checked.get_client())
         checked.send_write(Write(expired_item_ids=range(2000, 2100)))
         # These times pass the explicit expire times, and then the window.
         for time_ms in (20_000, 50_000, 100_000):
