@@ -163,13 +163,13 @@ class Readers:
 
 
 @contextlib.contextmanager
-def run_readers(old_cluster, new_cluster, directory):
+def run_readers(old_cluster, new_cluster, directory, kills_nodes=False):
+    functions = {"python": create_python_reader(old_cluster, new_cluster)}
+    # The cluster client of redis-py 4.3 raises a TypeError of its own once a node is lost.
+    if redis.VERSION >= (4, 4) or not kills_nodes:
+        functions["cluster_client"] = create_cluster_reader(old_cluster)
     with (
         run_haproxy([old_cluster, new_cluster], directory) as endpoint,
-        Readers(
-            python=create_python_reader(old_cluster, new_cluster),
-            haproxy=create_stock_reader(endpoint),
-            cluster_client=create_cluster_reader(old_cluster),
-        ) as readers,
+        Readers(haproxy=create_stock_reader(endpoint), **functions) as readers,
     ):
         yield readers

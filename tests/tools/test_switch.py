@@ -50,7 +50,7 @@ class Side:
 
 
 @contextlib.contextmanager
-def run_sides(start_cluster, directory, node_count):
+def run_sides(start_cluster, directory, node_count, **reader_options):
     """Yields the serving side, the fenced one and their readers."""
     start_time, stop = time.monotonic(), threading.Event()
 
@@ -70,7 +70,7 @@ def run_sides(start_cluster, directory, node_count):
         run_snapknn("set", "--endpoint", new.cluster.directory, "--reads", "off")
         consumers = [executor.submit(side.consume_log, stop) for side in (old, new)]
         try:
-            with run_readers(old.cluster, new.cluster, directory) as readers:
+            with run_readers(old.cluster, new.cluster, directory, **reader_options) as readers:
                 readers.wait_for_model("v1")
                 yield old, new, readers
         finally:
@@ -293,7 +293,7 @@ def test_the_tool_is_killed_at_every_step(sides):
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize("failing_side", ["source", "target"])
 def test_a_coordinator_is_killed_at_every_step(start_cluster, tmp_path, failing_side):
-    with run_sides(start_cluster, tmp_path, node_count=4) as (source, target, readers):
+    with run_sides(start_cluster, tmp_path, node_count=4, kills_nodes=True) as (source, target, readers):
         for step_index in itertools.count():
             side = source if failing_side == "source" else target
             is_injected, exit_code, errors = run_switch_with_fault(
