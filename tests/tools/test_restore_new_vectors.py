@@ -1,6 +1,8 @@
 """`restore --users --items`, and backups of a cluster with a model."""
 
 import json
+import tarfile
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -114,3 +116,14 @@ def test_the_backups_own_vectors_keep_their_model(start_cluster, backup):
     for flags in ([], ["--model", "v2", "--allow-other-settings"]):
         assert "the backup's model is 'v1', but" in get_error_output(other, *command, *flags)
     assert f"{ROW_COUNT} items" in run_command(same, *command).stdout
+
+
+def test_restores_a_stored_backup_of_version_5(start_cluster, tmp_path):
+    with tarfile.open(Path(__file__).with_name("backup-version-5.tar.xz")) as archive:
+        archive.extractall(tmp_path)
+    cluster = start_cluster(node_count=1, dimension=1, flags=["--model", "v1"])
+    run_command(cluster, "restore", "--directory", tmp_path)
+    with snapknn.Client(cluster.endpoints) as client:
+        # The user has excluded item 1, and its filter refuses item 2.
+        assert (client.get_neighbors(7).item_ids.tolist(), client.get_offset("log")) == ([3], 9)
+        assert client.get_snapshot_record().item_count == 3

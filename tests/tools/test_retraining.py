@@ -22,6 +22,15 @@ from tests.tools.switch_readers import MANUAL, USER_COUNT, K, embed_item, embed_
 from tests.tools.test_kafka_example import ENVIRONMENT, Feed, Topic
 
 ITEM_COUNT = 6000
+SETTINGS = {
+    "node_count": 1,
+    "dimension": 1,
+    "k": K,
+    "snapshot_interval_ms": 200,
+    "window_ms": 7 * 86_400_000,
+    "exclusion_limit": 100,
+    "flags": ["--model", "v1"],
+}
 
 
 def list_scripts(heading):
@@ -37,9 +46,7 @@ class Site:
 
     def __init__(self, start_cluster, directory, stack):
         self.directory, self.stack, self.topic = directory, stack, Topic()
-        self.old = start_cluster(
-            node_count=1, dimension=1, k=K, snapshot_interval_ms=200, flags=["--model", "v1"]
-        )
+        self.old = start_cluster(**SETTINGS)
         self.new = Cluster(directory / "new")
         stack.callback(self.new.close)
         (directory / "examples").symlink_to(REPOSITORY_DIRECTORY / "examples")
@@ -50,6 +57,8 @@ class Site:
             "OLD": str(self.old.directory),
             "NEW_DIMENSION": "2",
             "K": str(K),
+            "WINDOW": "7d",
+            "EXCLUSION_LIMIT": "100",
             "INTERVAL": "300ms",
             "BROKERS": self.topic.address,
             "TOPIC": "events",
@@ -145,7 +154,7 @@ def test_ab_test(site):
 
 
 def test_second_region(site, start_cluster):
-    second = start_cluster(node_count=1, dimension=1, k=K, snapshot_interval_ms=200, flags=["--model", "v1"])
+    second = start_cluster(**SETTINGS)
     site.variables |= {"FIRST": site.old.endpoints[0], "SECOND": second.endpoints[0]}
     restore, switches = list_scripts("A second region")
     site.run_script(restore)

@@ -13,10 +13,12 @@ import subprocess
 import threading
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 import snapknn
+from tests.fault.shim import Shim
 from tests.support.cluster import BINARY, run_snapknn
 from tests.tools.switch_readers import ITEM_COUNT, USER_COUNT, K, embed_item, embed_user, run_readers
 
@@ -199,6 +201,57 @@ def test_a_lagging_target_restores_both_settings(start_cluster):
         neighbors = target_client.get_neighbors(1)
     assert neighbors.snapshot > record.snapshot
     assert (neighbors.cutoff_time_ms, len(neighbors.item_ids)) == (6000, 0)
+
+
+def test_a_third_cluster_never_serves_lower_numbers(start_cluster, tmp_path):
+    first, second, third = (start_cluster(node_count=1, dimension=1) for _ in range(3))
+    run_snapknn("backup", "--endpoint", second.directory, "--directory", tmp_path / "backup")
+    run_snapknn("restore", "--endpoint", first.directory, "--directory", tmp_path / "backup")
+    for source, target in ((first, second), (second, first)):
+        run_snapknn("switch", "--from", source.directory, "--to", target.directory, "--ignore-offsets")
+    snapshot = first.connect().get_lists([1]).snapshot
+    run_snapknn("set", "--endpoint", third.directory, "--reads", "off")
+    command = ["switch", "--from", second.directory, "--to", third.directory, "--ignore-offsets"]
+    assert f"MOVED {first.endpoints[0]}, which is not the target" in run_snapknn(*command, check=False).stderr
+    assert third.connect().get_status()["reads"] == "OFF"
+
+    # The restore does not know how far the switches have advanced the numbers.
+    run_snapknn("set", "--endpoint", third.directory, "--reads", "on")
+    run_snapknn("restore", "--endpoint", third.directory, "--directory", tmp_path / "backup")
+    assert third.connect().get_lists([1]).snapshot > snapshot
+
+
+def test_a_target_whose_clock_is_ahead_has_the_last_takedown(start_cluster, tmp_path, monkeypatch):
+    source = start_cluster(node_count=1, dimension=1)
+    shim = Shim(tmp_path, tmp_path / "none")
+    shim.control["clock_offset_s"] = 3
+    with monkeypatch.context() as patch:
+        for name, value in shim.environment.items():
+            patch.setenv(name, value)
+        target = start_cluster(node_count=1, dimension=1)
+    with snapknn.Client(source.endpoints) as old, snapknn.Client(target.endpoints) as new:
+        for client in (old, new):
+            client.write_atomically(
+                item_ids=[1, 2],
+                item_vectors=[[1], [2]],
+                user_ids=[1],
+                user_vectors=[[1]],
+                source=("log", 0, 1),
+            )
+            client.take_snapshot()
+
+        def take_down_item(_):
+            new.expire_items([1])
+            old.expire_items([1])
+            old.take_snapshot()
+            assert list(old.get_neighbors(1).item_ids) == [2]
+
+        sides = [SimpleNamespace(cluster=cluster) for cluster in (source, target)]
+        assert run_switch_with_fault(*sides, "source KNN.ADMIN SET READS OFF", 0, take_down_item)[:2] == (
+            True,
+            0,
+        )
+        assert list(new.get_neighbors(1).item_ids) == [2]
 
 
 def test_secured_clusters_may_differ_in_authority_and_password(start_cluster, tmp_path):

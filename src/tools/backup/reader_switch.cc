@@ -1,5 +1,6 @@
 #include "tools/backup/reader_switch.h"
 
+#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,7 +10,6 @@
 #include "base/error.h"
 #include "protocol/read_setting.h"
 #include "protocol/release.h"
-#include "protocol/time_limits.h"
 #include "tools/backup/switch_lock.h"
 #include "tools/formats/field_text.h"
 
@@ -18,12 +18,13 @@ namespace {
 
 using SwitchClock = std::chrono::steady_clock;
 
-// The source keeps publishing behind its fence. With this gap, its numbers are not mistaken for the target's.
-constexpr uint64_t kSnapshotGap = 1 << 20;
-// If the target does not catch up in this time behind the fence, the source serves again. Each further
-// attempt gets twice as long.
+constexpr int64_t kMinSnapshotGap = 64;
+constexpr int64_t kMaxSnapshotGap = 1 << 20;
+// If the target does not catch up in this time behind the fence, the source serves again. After
+// kShortPauseCount attempts the limit doubles each time, since the target's rounds may never be that short.
+constexpr int kShortPauseCount = 3;
 constexpr std::chrono::milliseconds kFirstPauseLimit{500};
-// Before the fence, the target gets this many chances to be ahead of the source's newest snapshot.
+// Before the fence, the target gets this many chances to catch up between two snapshots of the source.
 constexpr int kUnfencedCatchUpCount = 4;
 constexpr std::chrono::milliseconds kCatchUpPollPeriod{10};
 constexpr std::chrono::seconds kWaitReportPeriod{5};
@@ -63,13 +64,11 @@ client::SourceOffsets ListLaggingOffsets(const PublishedState& target, const Pub
   return offsets;
 }
 
-// Returns whether `target` has all that a snapshot after the source's `goal` needs. Only Unix times show that
-// it has the earlier writes without SOURCE.
-bool CanFollow(const PublishedState& target, const PublishedState& goal) {
-  return target.record.snapshot() > goal.record.snapshot() + kSnapshotGap / 2 &&
-         target.record.time_source() == kUnixTime && goal.record.time_source() == kUnixTime &&
-         target.record.cutoff_time_ms() > goal.record.cutoff_time_ms() &&
-         ListLaggingOffsets(target, goal).empty();
+// The source keeps publishing behind its fence, and a gap keeps its numbers apart from the target's. It stays
+// below Unix time in milliseconds if it can, because a later `restore` continues from there.
+uint64_t ComputeSnapshotGap(uint64_t source_snapshot) {
+  const int64_t room = absl::ToUnixMillis(absl::Now()) - static_cast<int64_t>(source_snapshot);
+  return std::clamp<int64_t>(room / 2, kMinSnapshotGap, kMaxSnapshotGap);
 }
 
 // Makes the target publish a snapshot that can follow the source's snapshot `goal`. Its cutoff is taken after
@@ -86,7 +85,6 @@ class CatchUp {
 
   // Returns what the target still lacks at the deadline, if anything.
   std::optional<std::string> WaitForSnapshot() {
-    if (CanFollow(target_, goal_)) return std::nullopt;
     auto report_time = SwitchClock::now() + kWaitReportPeriod;
     for (std::chrono::milliseconds delay = kCatchUpPollPeriod;;
          delay = std::min(delay * 3 / 2, 20 * kCatchUpPollPeriod)) {
@@ -125,10 +123,10 @@ class CatchUp {
   }
 
   void AdvanceTarget() {
-    if (target_.record.snapshot() > goal_.record.snapshot() + kSnapshotGap / 2 && min_cutoff_time_ms_ == 0)
-      return;
+    const uint64_t gap = ComputeSnapshotGap(goal_.record.snapshot());
+    if (target_.record.snapshot() > goal_.record.snapshot() + gap / 2 && min_cutoff_time_ms_ == 0) return;
     pb::AdminRequest request;
-    request.mutable_advance()->set_snapshot(goal_.record.snapshot() + kSnapshotGap);
+    request.mutable_advance()->set_snapshot(goal_.record.snapshot() + gap);
     request.mutable_advance()->set_cutoff_time_ms(min_cutoff_time_ms_);
     client_.RunAdminAction(request);
   }
@@ -224,6 +222,23 @@ void RequirePublishedLoad(const pb::ClusterStatus& source, const pb::ClusterStat
               target.snapshot().snapshot(), lacks_items ? "items" : "users");
 }
 
+// The readers of a source that is MOVED to a third cluster have seen snapshots that neither side knows.
+void RequireNoThirdCluster(const pb::ReadSetting& source_reads, const pb::ClusterStatus& target,
+                           const std::vector<std::string>& given_endpoints) {
+  const auto is_of_target = [&](const std::string& endpoint) {
+    return std::ranges::count(target.nodes(), endpoint, &pb::NodeStatus::endpoint) +
+               std::ranges::count(given_endpoints, endpoint) >
+           0;
+  };
+  if (source_reads.mode() != pb::ReadSetting::MOVED ||
+      std::ranges::any_of(source_reads.destinations(), is_of_target))
+    return;
+  throw Error(ErrorCode::kInvalid,
+              "the source is {}, which is not the target: pass that cluster as --from. If it is gone, run "
+              "`snapknn set --reads off` on the source first",
+              FormatReadSetting(source_reads));
+}
+
 // Returns MOVED with the advertised endpoints of the target's live nodes. Those among `given_endpoints` come
 // first.
 pb::ReadSetting CreateRedirection(const pb::ClusterStatus& target,
@@ -258,14 +273,16 @@ class ReaderSwitch {
       }
     }
     if (!IsComplete()) AcquireLocks();
-    if (IsComplete()) return fmt::print("The source is already MOVED, and the target is ON.\n");
+    if (IsComplete())
+      return fmt::print("The source is already {}, and the target is ON.\n",
+                        FormatReadSetting(source_.GetInitialReads()));
     const pb::ReadSetting redirection = CreateRedirection(target_.GetStatus(), options_.target.endpoints);
     try {
       PrepareTarget();
     } catch (const Error& error) {
       std::string notes = source_.RestoreReads();
       notes += target_.RestoreReads();
-      if (IsFenced(source_.GetInitialReads()) && IsFenced(target_.GetInitialReads()))
+      if (source_.GetInitialReads().mode() == pb::ReadSetting::OFF && IsFenced(target_.GetInitialReads()))
         notes += "\nNeither cluster serves reads. Run this command again, or with --from and --to swapped.";
       throw Error(error.GetCode(), "{}{}", error.what(), notes);
     }
@@ -321,6 +338,7 @@ class ReaderSwitch {
     const auto deadline =
         SwitchClock::now() + std::min<std::chrono::milliseconds>(options_.timeout, std::chrono::years(1));
     const pb::ReadSetting off = ParseReadSetting("OFF");
+    RequireNoThirdCluster(source_.GetInitialReads(), target_.GetStatus(), options_.target.endpoints);
     RequirePublishedLoad(source_.GetStatus(), target_.GetStatus());
     // An interrupted run may have stored a fence that some nodes do not know yet, so each setting is set
     // again. That also waits for the leases of failed nodes, which would otherwise lengthen the pause.
@@ -340,7 +358,9 @@ class ReaderSwitch {
       return CatchUp(polling_client, polling_options.request_timeout, goal, target, end_time)
           .WaitForSnapshot();
     };
-    for (std::chrono::milliseconds pause_limit = kFirstPauseLimit;; pause_limit *= 2) {
+    std::chrono::milliseconds pause_limit = kFirstPauseLimit;
+    for (int attempt = 1;; ++attempt) {
+      if (attempt > kShortPauseCount) pause_limit *= 2;
       for (int count = 1;; ++count) {
         if (const auto problem = catch_up(deadline)) FailWithTimeout(*problem);
         if (is_source_fenced) return;

@@ -18,27 +18,26 @@
 namespace snapknn::transfer {
 namespace {
 
-std::string FormatSettings(uint32_t dimension, uint32_t k, const std::string& metric, uint64_t window_ms) {
-  return fmt::format("--dimension {} --k {} --metric {}{}", dimension, k, metric,
-                     window_ms > 0 ? fmt::format(" --window {}ms", window_ms) : "");
-}
-
-void CheckSettings(Manifest manifest, const pb::ClusterStatus& cluster, bool has_new_vectors) {
-  if (has_new_vectors) {
-    manifest.dimension = cluster.dimension();
-    manifest.metric = cluster.metric();
-  }
-  std::string expected = FormatSettings(manifest.dimension, manifest.k, manifest.metric, manifest.window_ms);
+void CheckSettings(const Manifest& manifest, const pb::ClusterStatus& cluster, bool has_new_vectors) {
+  const auto format_settings = [&](uint32_t dimension, uint32_t k, const std::string& metric,
+                                   uint64_t window_ms) {
+    return (has_new_vectors ? fmt::format("--k {}", k)
+                            : fmt::format("--dimension {} --k {} --metric {}", dimension, k, metric)) +
+           (window_ms > 0 ? fmt::format(" --window {}ms", window_ms) : "");
+  };
+  std::string expected = format_settings(manifest.dimension, manifest.k, manifest.metric, manifest.window_ms);
   std::string actual =
-      FormatSettings(cluster.dimension(), cluster.k(), cluster.metric(), cluster.window_ms());
+      format_settings(cluster.dimension(), cluster.k(), cluster.metric(), cluster.window_ms());
   if (manifest.format_version > 1 && manifest.exclusion_limit != cluster.exclusion_limit()) {
     expected += fmt::format(" --exclusion-limit {}", manifest.exclusion_limit);
     actual += fmt::format(" --exclusion-limit {}", cluster.exclusion_limit());
   }
   if (actual == expected) return;
   throw Error(ErrorCode::kInvalid, "the backup has {}, but the cluster has {}{}", expected, actual,
-              manifest.dimension == cluster.dimension() ? "; --allow-other-settings accepts that"
-                                                        : "; --users and --items take new vectors");
+              has_new_vectors || manifest.dimension == cluster.dimension()
+                  ? "; create the cluster with the backup's settings, or accept the others with "
+                    "--allow-other-settings"
+                  : "; --users and --items take new vectors");
 }
 
 // Returns the model that the requests name. The backup's own vectors keep their model, if they have one.
