@@ -42,26 +42,42 @@ bool LookupService::StartLookup(const LookupRequest& request, Callback<LookupRep
 
 bool LookupService::StartSmallLookup(const LookupRequest& request, Callback<LookupReply>&& callback) {
   const bool is_latest = request.mode == LookupRequest::Mode::kLatest;
-  size_t& waiting_count = waiting_counts_[static_cast<size_t>(request.mode)];
-  if (waiting_count == 0 &&
-      ((!is_latest && IsSnapshotKnown(request)) || link_.IsPublicationCurrent(request.receive_time))) {
+  WaitQueue& queue = queues_[static_cast<size_t>(request.mode)];
+  const bool is_answerable =
+      (!is_latest && IsSnapshotKnown(request)) || link_.IsPublicationCurrent(request.receive_time);
+  if (is_answerable && queue.unanswered_count == 0) {
     AnswerRequest(request, std::move(callback));
     return true;
   }
-  ++waiting_count;
-  auto resume = [this, request = request, callback = std::move(callback)](bool is_refreshed) mutable {
-    refresh_scheduler_.RunWork(
-        [this, is_refreshed, request = std::move(request), callback = std::move(callback)]() mutable {
-          ResumeLookup(request, is_refreshed, std::move(callback));
-        });
+  ++queue.unanswered_count;
+  auto release = [this, &queue,
+                  &lookup = queue.lookups.emplace_back(request, std::move(callback))](bool is_refreshed) {
+    lookup.is_refreshed = is_refreshed;
+    ReleaseLookups(queue);
   };
-  is_latest ? confirmer_.ConfirmSnapshot(std::move(resume)) : link_.RefreshPublication(std::move(resume));
+  // If an answerable lookup asked the coordinator too, the queue would never empty under a steady load
+  // (journal/fixes/lookups/lease-convoy.md).
+  if (is_answerable) {
+    release(true);
+  } else {
+    is_latest ? confirmer_.ConfirmSnapshot(release) : link_.RefreshPublication(release);
+  }
   return false;
+}
+
+void LookupService::ReleaseLookups(WaitQueue& queue) {
+  while (!queue.lookups.empty() && queue.lookups.front().is_refreshed) {
+    WaitingLookup lookup = std::move(queue.lookups.front());
+    queue.lookups.pop_front();
+    refresh_scheduler_.RunWork([this, &queue, lookup = std::move(lookup)]() mutable {
+      --queue.unanswered_count;
+      ResumeLookup(lookup.request, lookup.is_refreshed == true, std::move(lookup.callback));
+    });
+  }
 }
 
 void LookupService::ResumeLookup(const LookupRequest& request, bool is_refreshed,
                                  Callback<LookupReply>&& callback) {
-  --waiting_counts_[static_cast<size_t>(request.mode)];
   if (request.mode == LookupRequest::Mode::kLatest && !is_refreshed && !link_.IsPublicationCurrent())
     return callback(
         Error(ErrorCode::kTryAgain, "the newest snapshot is unknown: {}", link_.GetLastFailure()));
