@@ -14,7 +14,7 @@ On separate machines, a burst took 6 s to finish and 7 s to prepare. Each fan's 
 The first table was an `absl::flat_hash_map`, which cost 3.5 µs per fan with its growth. A fixed array of 16-bit indices, probed without a branch on new IDs, costs 0.7.
 
 That arithmetic was too low for small nodes. A delta was closed at a segment's size over the node's primaries, so with 32 shards and 2 GB, a shard had several tables. A burst's delta now stays open up to 4 MB,
-since only one shard per thread is being edited. On three nodes with 158,000 fans, that took the round's traffic from 473 MiB to 415.
+since only one shard per thread is being edited. On three nodes with 158,000 fans, that took the traffic of the burst and of the checkpoints that follow it from 751 MiB to 665 and 686.
 
 ## Two sends
 
