@@ -7,7 +7,7 @@ Do the load, the join, the storms and a lost machine hold at the target's ratio 
 
 The full size then asks what only hundreds of machines show: whether rounds that wait for the slowest of 430 hosts, the relays, and a coordinator on one core hold with 1 TB of live data and 400,000 lookups per second.
 
-All data here is `separated`, with a fifteenth of the users near one point (the *fans*) and 0.1% sparse users.
+[The run itself](full-size-run.md) has the answers. All data here is `separated`, with a fifteenth of the users near one point (the *fans*) and 0.1% sparse users.
 
 ## What a rehearsal on 400 local nodes and the arithmetic showed
 
@@ -29,7 +29,24 @@ at scaled 0.0003, with a failure timeout of 20 s and a burst of 5,000 items. All
 
 ## The tenth size
 
-43 machines of one AMD EPYC core (VNNI) and 4 GiB, three metadata members and two clients ran once, with default settings. [performance.md](../../docs/performance.md#on-separate-machines) has the figures. Other tenants took 3 to 23% of a machine's time during the join.
+43 machines of one AMD EPYC core (VNNI) and 4 GiB, three metadata members and two clients ran once, with default settings. They held 30M users and 200M items. All 11 samples equalled brute force. Other tenants took 3 to 23% of a machine's time during the join.
+
+| Measurement | Result | Target |
+|---|---|---|
+| Item load | 339 s | |
+| Writing the users, and the initial join | 897 s | |
+| Busy time in the join: the machines; the nodes' processes | 56%; 38% | 75%, missed |
+| Core-seconds per steady snapshot, most of them for 40,000 lookups per second: median (range) | 109 (103 to 157) | |
+| Steady lag of ten snapshots: median (range) | 1.7 s (1.3 to 1.9) | 1 s, missed |
+| Lag of a viral burst with 2M fans; of its takedown | 21.7 s; 5.5 s | 5 s, missed |
+| Lag of a window edge | 2.2 s | 5 s |
+| Lag after a machine is destroyed; of the next snapshot | 31.6 s; 8.1 s | 5 s, missed |
+| Lookups from another machine in a steady snapshot: median; p99 | 4 to 13 ms; 41 to 71 ms | 2 ms, missed |
+| The slowest lookup when the machine is destroyed | 2.2 s | |
+| Lag with 20,000 further lookups per second of one user | 1.1 and 1.2 s | |
+| Nodes per new item; copies per ball | 7.3 to 7.9; 1.24 | 16.2; 8.2 |
+| Peak resident memory; peak disk use, on the fullest machine | 3.0 GiB; 12.7 GB | |
+| Capacity used: memory; disk | 65%; 84% | |
 
 **The item load** took 339 s, of which 126 were in finish and 82 in match. The nodes' processes were 23% busy. In a sample of 15 s the machines were about 58% busy, with more time in the kernel than outside it.
 
