@@ -151,7 +151,7 @@ def run_switch_with_fault(source, target, pattern, step_index, inject_fault, *fl
 
 
 # Every command of a switch that changes a cluster, apart from the renewals and releases of locks and pins.
-EVERY_STEP = r"KNN\.(ADMIN (SET|ADVANCE|LOCK-SWITCH  \w)|SNAPSHOT|EXPORT .* OFFSETS)"
+EVERY_STEP = r"KNN\.(ADMIN (SET|ADVANCE|LOCK-SWITCH (?P<old>\w*) (?!(?P=old)$)\w)|SNAPSHOT|EXPORT .* OFFSETS)"
 
 
 def test_a_repeated_switch_changes_nothing_and_the_swapped_one_rolls_back(sides):
@@ -339,7 +339,7 @@ def test_a_killed_switch_can_be_repeated(sides, role, setting, target_reads):
 
 @pytest.mark.slow
 def test_the_tool_is_killed_at_every_step(sides):
-    assert interrupt_every_step(sides, EVERY_STEP) >= 10
+    assert interrupt_every_step(sides, EVERY_STEP) >= 11
 
 
 @pytest.mark.slow
