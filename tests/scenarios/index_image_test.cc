@@ -117,6 +117,19 @@ TEST_P(IndexImageTest, LossOfANodeRebuildsNoPartition) {
   }
 }
 
+TEST_P(IndexImageTest, LossOfAReturnedNodeLoadsOnlyItsOwnRows) {
+  cluster_->KillProcess(GetPeer(0));
+  ExpectExactJoins();
+  WaitForImages();
+  cluster_->StartProcess(GetPeer(0));
+  AdvanceTime(20s);
+  WaitForImages();
+  cluster_->KillProcess(GetPeer(0));
+  ExpectExactJoins();
+  EXPECT_GT(CountNewProbes("image_promoted"), 0);
+  EXPECT_EQ(CountNewProbes("image_partly_restored") + CountNewProbes("partition_rebuilt"), 0);
+}
+
 TEST_P(IndexImageTest, BasesAreLoadedWhileANodeIsSilent) {
   AdvanceTime(5s);
   cluster_->SetPaused(GetPeer(0), true);

@@ -110,12 +110,11 @@ void ImageManager::DropUnusableImages() {
 void ImageManager::UpdateReport() {
   report_.Clear();
   if (!topology_) return;
-  const uint32_t uncovered_count = ListUncoveredPartitions().size();
   uint32_t missing_count = 0;
   if (CanFillPartitions()) {
-    missing_count = uncovered_count;
+    missing_count = ListUncoveredPartitions().size();
   } else if (CountMemberRows() >= tuning_.min_image_row_count) {
-    report_.set_dropped_partition_count(uncovered_count);
+    report_.set_dropped_partition_count(ListUncoveredPartitions(/*includes_moved=*/false).size());
   }
   for (const auto& [id, image] : images_) {
     const bool awaits_merge = image.HasPages() && (merged_id_ == id || IsMergeDue(image));

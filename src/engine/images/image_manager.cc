@@ -215,6 +215,7 @@ Task<> ImageManager::RestorePartitions() {
     CountProbe(restoration.error   ? "image_fallback"
                : descriptor.is_own ? "own_image_restored"
                                    : "image_promoted");
+    if (restoration.shards.size() < descriptor.partitions.size()) CountProbe("image_partly_restored");
     if (!restoration.error) continue;
     spdlog::warn("an image of region {} is unusable, so its partitions are rebuilt: {}", descriptor.region,
                  restoration.error->what());
@@ -373,24 +374,36 @@ void ImageManager::CommitRound(const pb::RoundId& round) {
   changed_row_count_ += std::max(cost / 2, max_count - min_count);
 }
 
-std::vector<ImageManager::Partition> ImageManager::ListUncoveredPartitions() const {
+bool ImageManager::HasOtherOwner(const ImageDescriptor& descriptor, uint32_t shard) const {
+  return topology_ && standby_partitions_.contains({descriptor.region, shard}) && !descriptor.is_own &&
+         topology_->GetOwner(descriptor.region, shard) != descriptor.owner;
+}
+
+std::vector<ImageManager::Partition> ImageManager::ListUncoveredPartitions(bool includes_moved) const {
   std::set<Partition> partitions = standby_partitions_;
   for (const auto& [id, image] : images_) {
     const ImageDescriptor& descriptor = image.GetDescriptor();
     for (const auto& [shard, partition] : descriptor.partitions) {
-      if (!descriptor.is_own) partitions.erase({descriptor.region, shard});
+      if (!descriptor.is_own && !(includes_moved && HasOtherOwner(descriptor, shard)))
+        partitions.erase({descriptor.region, shard});
     }
   }
   return {partitions.begin(), partitions.end()};
 }
 
-// The partitions of one owner and region share an image, since they are restored together.
+// The partitions of one owner and region share an image, since they are restored together. A moved partition
+// is therefore sent again: a node that has taken some from every other would otherwise cost the load of all
+// images.
 void ImageManager::ListMissingPartitions(pb::StepReply& reply) {
   if (!topology_ || !are_images_open_) return;
   UpdateClocks();
+  const bool can_fill = CanFillPartitions();
+  for (auto& [id, image] : images_)
+    image.RemovePartitionsIf(
+        [&](uint32_t shard, bool) { return can_fill && HasOtherOwner(image.GetDescriptor(), shard); });
+  DropImagesIf([](const PartitionImage& image) { return image.GetDescriptor().partitions.empty(); });
   std::map<std::pair<uint32_t, rpc::NodeId>, std::vector<uint32_t>> shards_by_owner;
-  for (const auto& [region, shard] :
-       CanFillPartitions() ? ListUncoveredPartitions() : std::vector<Partition>())
+  for (const auto& [region, shard] : can_fill ? ListUncoveredPartitions() : std::vector<Partition>())
     shards_by_owner[{region, topology_->GetOwner(region, shard)}].push_back(shard);
   for (const auto& [key, shards] : shards_by_owner) {
     const ImageDescriptor descriptor{

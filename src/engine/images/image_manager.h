@@ -70,8 +70,10 @@ class ImageManager {
   Task<> RestorePartitions();
   Task<> RunPreloads();
   RegionPartitions* FindRegion(const ImageDescriptor& descriptor) const;
-  // Returns the standby partitions that no image has.
-  std::vector<Partition> ListUncoveredPartitions() const;
+  // Returns whether the partition has moved to another owner than that of its standby image.
+  bool HasOtherOwner(const ImageDescriptor& descriptor, uint32_t shard) const;
+  // Returns the standby partitions that no image has. With `includes_moved`, HasOtherOwner counts as that.
+  std::vector<Partition> ListUncoveredPartitions(bool includes_moved = true) const;
   // Returns an action that calls `log` for each own image, or for each standby image.
   LogAction CreateLogAction(bool is_own, std::function<void(PartitionImage&)> log);
   template <typename Type>
