@@ -25,6 +25,8 @@ class Settings:
     endpoints: list[str]
     shard_count: int
     exclusion_limit: int
+    shard_hash: str = "splitmix64"
+    cluster_version: int = 7  # At the start of the load.
     format_version: int = FORMAT_VERSION
 
 
@@ -46,7 +48,8 @@ class Call:
     | set_interval   | interval_ms                                        |                         |
     | get_interval   |                                                    | [interval, cutoff time] |
 
-    An entry is None, or the hexadecimal IDs and scores.
+    An entry is None, or the hexadecimal IDs and scores. A lookup with GET or MGET also has that `command` in
+    its request, and the distinct `value_snapshots` in its reply.
     """
 
     operation: str

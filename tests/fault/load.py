@@ -23,6 +23,7 @@ from tests.fault.recording_client import (
     RecordingClient,
     Request,
     build_changes_request,
+    build_key_request,
     build_lookup_request,
     build_record_request,
     build_write_request,
@@ -41,6 +42,8 @@ TOKEN_RETENTION_MS = 9 * 60_000  # The promise is 10 minutes.
 PIPELINE_LENGTH = 16
 SOURCE_NAMES = ("partition-0", "partition-1")
 SOURCE_WRITER_COUNT = 2  # They compete for the offsets of each source.
+MIN_KEY_COMMAND_VERSION = 8  # A cluster of an earlier version may have nodes without GET and MGET.
+LARGE_MGET_KEY_COUNT = 300  # A node reads so many users in slices.
 LOAD_TIMEOUT_S, FINAL_TIMEOUT_S = 1.5, 20
 
 
@@ -86,6 +89,7 @@ class Load:
         tasks += [partial(self._run_reader, endpoint) for endpoint in self.settings.endpoints]
         tasks += [self._run_pipelines, self._run_consumer, self._run_searcher, self._run_change_follower]
         tasks += [self._run_source_writer] * SOURCE_WRITER_COUNT + [self._run_interval_setter]
+        tasks += [self._run_key_reader] * (self.settings.cluster_version >= MIN_KEY_COMMAND_VERSION)
         if self._toggles_users:
             tasks = [self._run_user_toggler, self._run_record_reader]
         if self._bulk_item_count:
@@ -245,6 +249,21 @@ class Load:
         indices = actor.generator.zipf(1.1, (1, 1, 2, 8)[actor.draw_index(4)]) % len(self.user_ids)
         return {"user_ids": [self.user_ids[index] for index in indices], **options}
 
+    def _run_key_reader(self, actor: Actor) -> None:
+        """Sends GET and MGET, and follows one MOVED. Its short timeout keeps it from waiting for one node."""
+        clients = {endpoint: self.create_client(endpoint, 0.3) for endpoint in self.settings.endpoints}
+        for _ in self._repeat_with_pauses(0.005, actor):
+            arguments = self._draw_lookup_arguments(actor)
+            arguments.pop("snapshot", None)
+            if actor.draw_index(100) == 0:
+                arguments["user_ids"] = self.user_ids[:LARGE_MGET_KEY_COUNT]
+            request = build_key_request("GET" if len(arguments["user_ids"]) == 1 else "MGET", **arguments)
+            endpoint = self.settings.endpoints[actor.draw_index(len(clients))]
+            (call,) = clients[endpoint].send_pipeline([request])
+            if call.error_code == "MOVED" and (owner := clients.get(str(call.error).split()[-1])):
+                (call,) = owner.send_pipeline([request])
+            self._note_snapshot(call)
+
     def _run_pipelines(self, actor: Actor) -> None:
         """Sends runs of writes and runs of lookups of one mode, which a node executes concurrently."""
         for _ in self._repeat_with_pauses(0.1, actor):
@@ -335,6 +354,8 @@ def read_settings(endpoints: list[str], security: Security) -> Settings:
         endpoints,
         status["shard_count"],
         status["exclusion_limit"],
+        status.get("shard_hash", "splitmix64"),
+        status["cluster_version"],
     )
 
 

@@ -1,5 +1,6 @@
 """One check per promise of the public interface. Each yields a message per violation in a history."""
 
+import binascii
 import bisect
 import itertools
 import math
@@ -18,12 +19,13 @@ MAX_CUTOFF_AGE_MS = 60_000
 # A window may start 500 ms, plus the delay of a heartbeat, before its write was sent.
 WINDOW_TOLERANCE_MS = 1000
 SNAPSHOTS_PER_ORACLE_BATCH = 32
+HASH_SLOT_COUNT = 16384
 SELECTORS = {"snapshot", "min_snapshot", "position"}
 
 ALLOWED_ERRORS = {
     "write": {"BUSY", "UNKNOWN", "TRYAGAIN", "CONFLICT"},
     "conflict_write": {"BUSY", "UNKNOWN", "TRYAGAIN", "INVALID"},
-    "lookup": {"TRYAGAIN", "GONE"},
+    "lookup": {"TRYAGAIN", "GONE", "MOVED"},  # check_key_commands restricts MOVED.
     "snapshot": {"BUSY", "TRYAGAIN"},
     "info": {"TRYAGAIN"},
     "status": {"TRYAGAIN"},
@@ -154,6 +156,21 @@ def check_snapshot_selectors(facts: Facts) -> Iterator[str]:
         newest_by_connection[call.connection] = max(newest, call.snapshot)
 
 
+def check_key_commands(facts: Facts) -> Iterator[str]:
+    """MGET reads one snapshot. Only GET with crc16 is redirected, with its key's slot, to another node."""
+    for call in facts.lookups:
+        if len(snapshots := call.reply.get("value_snapshots", ())) > 1:
+            yield f"the values have the snapshots {snapshots}: {call}"
+    for call in (call for call in facts.calls if call.error_code == "MOVED"):
+        _, slot, endpoint = str(call.error).split()
+        if (call.request.get("command"), facts.history.settings.shard_hash) != ("GET", "crc16"):
+            yield f"unexpected redirect: {call}"
+        elif int(slot) != binascii.crc_hqx(b"%d" % call.request["user_ids"][0], 0) % HASH_SLOT_COUNT:
+            yield f"wrong slot: {call}"
+        elif endpoint == call.endpoint or not endpoint.rpartition(":")[0]:
+            yield f"wrong destination: {call}"
+
+
 def check_pipelines(facts: Facts) -> Iterator[str]:
     """The commands of a pipeline take effect in order. A pipeline's writes have new tokens."""
     pipelines = defaultdict(list)
@@ -278,6 +295,7 @@ CHECKS = (
     check_windows,
     check_monotonic_snapshots,
     check_snapshot_selectors,
+    check_key_commands,
     check_pipelines,
     check_retention,
     check_exactness,

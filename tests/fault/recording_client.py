@@ -7,8 +7,10 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import numpy as np
 import redis
 
+from tests.clients.values import decode_value
 from tests.fault.history import NO_REPLY, NOT_SENT, Call, HistoryWriter
 from tests.support.client import (
     CONNECTION_ERRORS,
@@ -60,6 +62,31 @@ def _encode_lookup(lookup: Lookup) -> dict[str, Any]:
 def build_lookup_request(**arguments: Any) -> Request:
     command = build_lookup_command(**arguments)
     return Request("lookup", arguments, command, lambda reply: _encode_lookup(parse_lookup(reply)))
+
+
+def build_key_request(command: str, **arguments: Any) -> Request:
+    """`command` is GET or MGET. `arguments` are those of build_lookup_command, without `snapshot`."""
+    with_scores = arguments.get("with_scores", True)
+    options = {"count": arguments.get("count"), "min": arguments.get("min_snapshot")}
+    suffix = "".join(f":{name}={value}" for name, value in options.items() if value is not None)
+    suffix += ":scores" if with_scores else ""
+
+    def parse_reply(reply: Any) -> dict[str, Any]:
+        values = list(map(decode_value, [reply] if command == "GET" else reply))
+        entries = [
+            None
+            if value.item_ids is None
+            else Neighbors(
+                np.array(value.item_ids, "<u8"),
+                np.array(value.scores) if with_scores or value.scores else None,
+            )
+            for value in values
+        ]
+        snapshots = sorted({value.snapshot for value in values})
+        return _encode_lookup(Lookup(snapshots[0], entries)) | {"value_snapshots": snapshots}
+
+    keys = [f"{{{user_id}}}{suffix}" for user_id in arguments["user_ids"]]
+    return Request("lookup", arguments | {"command": command}, [command, *keys], parse_reply)
 
 
 def build_changes_request(snapshot: int, shard: int) -> Request:
@@ -146,6 +173,8 @@ class RecordingClient:
             for request in requests:
                 try:
                     append_call(request.parse_reply(connection.read_response()))
+                except redis.exceptions.MovedError as error:  # Its text lacks the code.
+                    append_call(error=f"MOVED {error}")
                 except redis.ResponseError as error:
                     append_call(error=str(error))
         except (redis.ResponseError, *CONNECTION_ERRORS) as error:  # AUTH may get an error reply.

@@ -12,7 +12,7 @@ from tests.fault.history import NO_REPLY, Call, History, HistoryWriter, Settings
 from tests.fault.promises import CHECKS
 from tests.support.write import Write
 
-SETTINGS = Settings(1, 2, "l2", 3_600_000, ["a:1"], shard_count=2, exclusion_limit=1)
+SETTINGS = Settings(1, 2, "l2", 3_600_000, ["a:1"], shard_count=2, exclusion_limit=1, shard_hash="crc16")
 WRITES = {
     "first": Write(item_ids=[1, 2, 3], item_vectors=[1, -1, 3], user_ids=[7], user_vectors=[0]),
     "refused": Write(item_ids=[4], item_vectors=[0]),
@@ -72,6 +72,7 @@ def create_calls():
         "changes_0": ("changes", {"snapshot": 4, "shard": 0}, {"snapshot": 4, "user_ids": []}),
         "changes_1": ("changes", {"snapshot": 4, "shard": 1}, {"snapshot": 4, "user_ids": [7]}),
         "get_interval": ("get_interval", {}, [500, 100_044]),
+        "redirect": ("lookup", user | {"command": "GET"}, "MOVED 1716 b:1"),
     }
     calls = {}
     for index, (name, (operation, request, outcome)) in enumerate(rows.items()):
@@ -92,6 +93,13 @@ NO_ANSWER = {"reply": None, "error": "TRYAGAIN later"}
 # Name: (the check that must fail, {call name: its replaced fields}).
 DEFECTS = {
     "valid_write_refused": ("error_codes", {"refused_write": {"error": "INVALID request"}}),
+    "mixed_mget": (
+        "key_commands",
+        {"lookup_4": {"reply": create_reply(4, [3], [9]) | {"value_snapshots": [3, 4]}}},
+    ),
+    "knn_get_redirected": ("key_commands", {"redirect": {"request": {"user_ids": [7]}}}),
+    "wrong_slot": ("key_commands", {"redirect": {"error": "MOVED 7 b:1"}}),
+    "redirect_to_self": ("key_commands", {"redirect": {"error": "MOVED 1716 a:1"}}),
     "retry_applied_twice": ("tokens", {"second_retry": {"reply": 21}}),
     "conflict_accepted": ("tokens", {"conflict": {"reply": 10, "error": None}}),
     "position_reused": ("positions", {"retry": {"reply": 10}, "unknown_write": {"start_ms": 0}}),
