@@ -231,9 +231,19 @@ class ClusterNode : public Node {
                                  : std::nullopt;
   }
 
-  std::string_view FindRedirect(uint64_t user_id) const override {
-    return engine_.GetTopology() ? node::FindRedirect(*engine_.GetTopology(), options_.endpoint, user_id)
-                                 : "";
+  bool IsCutOff() const override { return lookups_.IsCutOff(); }
+
+  std::string_view FindRedirect(const LookupRequest& request) const override {
+    const rpc::Topology* topology = engine_.GetTopology().get();
+    if (topology == nullptr) return {};
+    const uint64_t user_id = request.user_ids[0];
+    if (request.mode == LookupRequest::Mode::kLatest && IsCutOff()) {
+      const std::string_view backup = FindFallbackRedirect(*topology, options_.endpoint, user_id);
+      if (!backup.empty()) return backup;
+    } else if (IsFenced(GetReadSetting())) {
+      return {};
+    }
+    return node::FindRedirect(*topology, options_.endpoint, user_id);
   }
 
   Task<pb::InspectReply> InspectId(pb::InspectRequest request) override {

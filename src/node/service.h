@@ -148,9 +148,11 @@ class Service {
   virtual pb::RoutingTable GetRoutingTable() const = 0;
   // Returns nothing before the node has joined the cluster.
   virtual std::optional<ShardHash> GetShardHash() const = 0;
-  // Returns the endpoint to which a Redis Cluster client should send the user's lookups, or an empty string
-  // for this node. The result is valid until the caller returns to the event loop.
-  virtual std::string_view FindRedirect(uint64_t user_id) const = 0;
+  // Returns whether default lookups are expected to fail, because the newest snapshot is unknown.
+  virtual bool IsCutOff() const = 0;
+  // Returns the endpoint to which a Redis Cluster client should send `request`, which has one user, or an
+  // empty string for this node. The result is valid until the caller returns to the event loop.
+  virtual std::string_view FindRedirect(const LookupRequest& request) const = 0;
   virtual Task<pb::InspectReply> InspectId(pb::InspectRequest request) = 0;
   virtual Task<pb::ExportReply> ExportShard(pb::ExportRequest request) = 0;
   virtual Task<> RunAdminAction(pb::AdminRequest request, RequestOrigin origin = {}) = 0;

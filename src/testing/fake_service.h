@@ -47,7 +47,8 @@ class FakeService : public node::Service {
   Task<pb::ClusterStatus> GetCoordinatorStatus() override { return GetStatus(); }
   pb::RoutingTable GetRoutingTable() const override { return {}; }
   std::optional<ShardHash> GetShardHash() const override { return std::nullopt; }
-  std::string_view FindRedirect(uint64_t) const override { return {}; }
+  bool IsCutOff() const override { return false; }
+  std::string_view FindRedirect(const node::LookupRequest&) const override { return {}; }
   Task<pb::InspectReply> InspectId(pb::InspectRequest) override { co_return pb::InspectReply(); }
   Task<pb::ExportReply> ExportShard(pb::ExportRequest) override { co_return pb::ExportReply(); }
   Task<> RunAdminAction(pb::AdminRequest, node::RequestOrigin) override { co_return; }

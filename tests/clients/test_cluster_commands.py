@@ -12,7 +12,7 @@ import snapknn
 from snapknn.routing import parse_routing_table
 from tests.clients.values import ABSENT_USER_ID, USER_IDS, compute_value, decode_value, load_rows
 from tests.metadata.members import create_hosts
-from tests.support.client import parse_record
+from tests.support.client import parse_record, wait_until
 from tests.support.cluster import run_snapknn
 
 K = 5
@@ -47,6 +47,23 @@ def read_slot_owners(client):
     ]
     assert len(owners) == 16384
     return owners
+
+
+def test_a_primary_that_is_cut_off_names_its_backups(start_cluster):
+    cluster = start_loaded_cluster(start_cluster, "--failure-timeout=1s")
+    client, (endpoint, *_) = cluster.connect(), cluster.endpoints
+    table = parse_routing_table(client.execute("KNN.NODES", "WITHHASH"), cluster.endpoints)
+    cluster.kill(process for process in cluster.list_processes() if process.endpoint != endpoint)
+    wait_until(lambda: endpoint not in read_slot_owners(client), "the node names only other nodes")
+    slot_owners = read_slot_owners(client)
+    replies = client.execute_pipeline([["GET", user_id] for user_id in USER_IDS])
+    for user_id, reply in zip(USER_IDS, replies, strict=True):
+        slot, (primary, backup) = key_slot(b"%d" % user_id), table.get_owners(user_id)
+        assert slot_owners[slot] == (backup if primary == endpoint else primary)
+        if backup == endpoint:
+            assert str(reply).startswith("TRYAGAIN")
+        else:
+            assert str(reply).removeprefix("MOVED ") == f"{slot} {slot_owners[slot]}"
 
 
 def test_get_answers_on_both_copies_and_redirects_elsewhere(crc16_cluster):

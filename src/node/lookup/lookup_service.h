@@ -17,6 +17,8 @@ class LookupService {
 
   // Implements Service::StartLookup.
   bool StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
+  // Returns whether default lookups are expected to fail, because the newest snapshot is unknown.
+  bool IsCutOff() const { return confirmer_.IsCutOff(); }
 
  private:
   struct WaitingLookup {

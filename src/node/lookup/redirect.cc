@@ -16,4 +16,16 @@ std::string_view FindRedirect(const rpc::Topology& topology, std::string_view ow
   return topology.GetMember(topology.GetPrimary(shard)).endpoint();
 }
 
+// Clients refresh their slots after MOVED, but not after TRYAGAIN. A backup never redirects back, so an
+// outage of the whole cluster causes no loop.
+std::string_view FindFallbackRedirect(const rpc::Topology& topology, std::string_view own_endpoint,
+                                      uint64_t user_id) {
+  if (topology.GetShardMap().GetHash() != ShardHash::kCrc16 || topology.GetLiveNodes().empty()) return {};
+  const uint32_t shard = topology.GetShard(user_id);
+  const std::string& backup = topology.GetMember(topology.GetBackup(shard)).endpoint();
+  if (topology.GetMember(topology.GetPrimary(shard)).endpoint() != own_endpoint || backup == own_endpoint)
+    return {};
+  return backup;
+}
+
 }  // namespace snapknn::node

@@ -39,5 +39,16 @@ TEST(RedirectTest, TargetOfAMovingShardDoesNotRedirectBack) {
   EXPECT_EQ(FindRedirect(topology, "d:1", 7), "a:1");
 }
 
+TEST(RedirectTest, OnlyAPrimaryWithABackupHasAFallback) {
+  pb::Placement placement = CreateOneShardPlacement(ShardHash::kCrc16);
+  EXPECT_EQ(FindFallbackRedirect(rpc::Topology(placement), "a:1", 7), "b:1");
+  EXPECT_EQ(FindFallbackRedirect(rpc::Topology(placement), "b:1", 7), "");
+  EXPECT_EQ(FindFallbackRedirect(rpc::Topology(placement), "c:1", 7), "");
+  placement.set_backups(0, 0);
+  EXPECT_EQ(FindFallbackRedirect(rpc::Topology(placement), "a:1", 7), "");
+  EXPECT_EQ(FindFallbackRedirect(rpc::Topology(CreateOneShardPlacement(ShardHash::kSplitMix64)), "a:1", 7),
+            "");
+}
+
 }  // namespace
 }  // namespace snapknn::node::redirect_test

@@ -21,6 +21,8 @@ class SnapshotConfirmer {
   // Calls back with true once the engine knows every snapshot that was reported before this call, or with
   // false if nothing can confirm that. Callbacks run in order, and concurrent calls share a request.
   void ConfirmSnapshot(std::function<void(bool)> callback);
+  // Returns whether neither the coordinator nor the store is expected to confirm a snapshot.
+  bool IsCutOff() const { return !link_.IsConnected() && GetRemainingTime() <= 0s; }
 
  private:
   // Tickets number the calls. Both functions cover the calls before `end_ticket`.

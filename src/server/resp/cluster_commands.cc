@@ -33,8 +33,7 @@ void RespConnection::RunKeyGet(Arguments arguments) {
   RequireArgumentCount("GET", arguments, 1, 1);
   const node::Service& service = front_end_.service;
   node::LookupRequest request = ParseLookupKeys(arguments, service.GetConfig().k);
-  const std::string_view endpoint = service.FindRedirect(request.user_ids[0]);
-  if (!endpoint.empty() && !IsFenced(service.GetReadSetting()))
+  if (const std::string_view endpoint = service.FindRedirect(request); !endpoint.empty())
     return ReplyError(FormatRedirect(GetIdSlot(request.user_ids[0]), endpoint));
   const LookupFormat format{.with_scores = request.with_scores, .values = LookupFormat::Values::kOne};
   StartLookup(std::move(request), format);
@@ -72,8 +71,8 @@ void RespConnection::RunCluster(Arguments arguments) {
   }
   const auto reply_with_view = [&](auto write, auto... parameters) {
     RequireArgumentCount("CLUSTER " + name, arguments.subspan(1), 0, 0);
-    const ClusterView view =
-        is_moved ? ClusterView(service.GetReadSetting()) : ClusterView(service.GetRoutingTable());
+    const ClusterView view = is_moved ? ClusterView(service.GetReadSetting())
+                                      : ClusterView(service.GetRoutingTable(), service.IsCutOff());
     Reply([&](RespWriter& writer) { (view.*write)(writer, parameters...); });
   };
   if (IsKeyword(name, "SLOTS")) return reply_with_view(&ClusterView::WriteSlots);

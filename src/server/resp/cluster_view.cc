@@ -11,11 +11,14 @@
 
 namespace snapknn::server {
 
-ClusterView::ClusterView(const pb::RoutingTable& table) : epoch_(table.epoch()) {
+ClusterView::ClusterView(const pb::RoutingTable& table, bool is_cut_off) : epoch_(table.epoch()) {
   for (const std::string& endpoint : table.endpoints()) AddNode(endpoint, endpoint == table.own_endpoint());
   const ShardMap shard_map(ShardHash::kCrc16, table.shards_size());
-  for (uint32_t next_shard = 0; const pb::RoutingTable::Shard& shard : table.shards())
-    AssignSlots(shard_map.GetFirstSlot(++next_shard) - 1, shard.endpoint_indices(0));
+  for (uint32_t next_shard = 0; const pb::RoutingTable::Shard& shard : table.shards()) {
+    const auto& copies = shard.endpoint_indices();
+    const bool names_backup = is_cut_off && nodes_.at(copies[0]).is_self;
+    AssignSlots(shard_map.GetFirstSlot(++next_shard) - 1, names_backup ? *copies.rbegin() : copies[0]);
+  }
 }
 
 ClusterView::ClusterView(const pb::ReadSetting& setting) {

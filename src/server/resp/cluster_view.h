@@ -12,7 +12,9 @@ namespace snapknn::server {
 class ClusterView {
  public:
   // `table` has the hash crc16, and at least one endpoint.
-  explicit ClusterView(const pb::RoutingTable& table);
+  // A node that `is_cut_off` gives its slots to their backups, as its redirects do, because node-redis
+  // ignores the address in MOVED and asks the same node for the slots.
+  ClusterView(const pb::RoutingTable& table, bool is_cut_off);
   // Lists the destinations of MOVED. They then redirect a client to the owners in their own cluster.
   explicit ClusterView(const pb::ReadSetting& setting);
 
