@@ -74,8 +74,12 @@ class CoordinatorLink {
   // Records why no coordinator can be elected or found, which explains more than a failed call does. An empty
   // `message` clears it.
   void SetElectionFailure(std::string message);
-  // Describes the segments without which shards cannot be loaded. It is empty if there are none.
-  const std::string& GetMissingData() const { return missing_data_; }
+  // Describes the segments without which shards cannot be loaded. It is empty if there are none, or if the
+  // report is old, as after a pause: it may advise a restore.
+  std::string_view GetMissingData() const {
+    const bool is_recent = runtime_.GetMonotonicTime() < accepted_heartbeat_time_ + failure_timeout_ * 2 / 3;
+    return is_recent ? missing_data_ : std::string_view();
+  }
   // `reporter` adds its own fields to the usage that each heartbeat reports.
   void SetUsageReporter(std::function<void(pb::NodeStatus&)> reporter) {
     usage_reporter_ = std::move(reporter);

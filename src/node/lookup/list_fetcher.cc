@@ -316,7 +316,7 @@ void ListFetcher::CompleteAttempt(Attempt& attempt, ListOutcome outcome, std::st
   } else {
     AskOtherCopy(attempt);
     if (attempt.running_count && --*attempt.running_count > 0) return;
-    const std::string& missing_data = link_.GetMissingData();
+    const std::string missing_data(link_.GetMissingData());
     std::exchange(lookup.callback, nullptr)(
         Error(ErrorCode::kTryAgain, "no reachable node holds user {}{}{}", uint64_t{attempt.query.user_id},
               missing_data.empty() ? "" : "; the cluster is waiting for ", missing_data));

@@ -23,8 +23,8 @@ Task<> SearchableCluster::ObserveNewestSnapshot() {
 
 Task<> SearchableCluster::SearchKnownSnapshot(std::span<const SearchRequest> requests,
                                               std::vector<LookupReply>& replies) {
-  if (!link_.GetMissingData().empty())
-    throw Error(ErrorCode::kTryAgain, "the cluster is waiting for {}", link_.GetMissingData());
+  if (const std::string_view missing_data = link_.GetMissingData(); !missing_data.empty())
+    throw Error(ErrorCode::kTryAgain, "the cluster is waiting for {}", missing_data);
   if (!engine_.GetTopology() || !GetKnownSnapshot())
     throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
   const pb::ReadableSnapshot& snapshot = *engine_.GetPublication().snapshots().rbegin();
