@@ -21,7 +21,7 @@ A waiting round now starts as soon as it has room, also in the middle of a batch
 `tests/scenarios/early_compaction_test.cc` runs 3, 5 and 12 simulated nodes at 97% of their capacity. Each of 120 rounds, 5 s apart, replaces all lists, and none waits. Large shards were not measured.
 
 No design can rule out the wait: disks are finite, and nothing bounds the rate of rounds. With the [list budgets](list-budgets.md), admission leaves room for one round's quota, and a snapshot that searches all users takes many
-rounds at once. These are the waits, of about a second each, in 60 snapshots 5 s apart, on 3, 5 and 12 nodes:
+rounds at once. With the first version of the gate, these were the waits, of about a second each, in 60 snapshots 5 s apart, on 3, 5 and 12 nodes:
 
 | Disk capacity used | Every fourth snapshot searches all users | Every snapshot does |
 |---|---|---|
@@ -35,4 +35,35 @@ rounds at once. These are the waits, of about a second each, in 60 snapshots 5 s
 | No job while the pending searches would just fit without it | Dropped. At 0.9, the first column fell only from 4, 0 and 3 to 3, 0 and 1 |
 | An export's pin ends before a round waits | Kept. The pin ends once its obsolete bytes take two fifths to two thirds of the spare room, where it could take all before. Counting the pending checkpoints as obsolete ended exports after four small snapshots |
 
-One test filled a cluster by rounds without snapshots, and expected `BUSY`. Those writes now all succeed, and the test expects that.
+## The gate counted the compaction's room twice
+
+A trace of each wait showed that most had enough space. The gate required the round's room and a compaction's room to be free by the nodes' reports, less all segments of the last 1.2 s. So it counted three things twice:
+the output of a running batch, which is what the compaction's room is for; the segments that the batch had replaced; and recent deltas that the reports already had.
+
+The gate now tests two things apart (`Capacity::HasDiskSpaceForRound`):
+
+1. The round's own room must be free now, beside the unwritten part of a running batch. The free space is the best lower bound from any report of the last failure timeout.
+2. The compaction's room must be free once the running batch and the replaced segments are gone. The metadata gives that without a delay, and the reports bound it by what they have beyond those.
+
+These are the waits in 24 snapshots, 5 s apart, on 3, 5 and 12 nodes:
+
+| Disk capacity used | Every fourth snapshot searches all users | Every snapshot does | The same, 30 s apart |
+|---|---|---|---|
+| 0.75 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| 0.9 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| 0.94 | Not run | 0, 0, 0 | 0, 0, 0 |
+| 0.97 | 0, 0, 0 | 23, 0, 13 | 23, 0, 0 |
+
+| Attempt | Result |
+|---|---|
+| The two tests alone, with the free space of the newest report | No gain: 71, 0 and 99 waits in 60 snapshots at 0.97. The first test then failed, by the recent deltas |
+| Early compactions by the same two tests | They started later, and garbage made a half-full cluster refuse writes. They keep the pessimistic estimate |
+| Older reports as plain free space | Rounds failed after a disk limit was lowered. A report now bounds the used space instead |
+
+The remaining waits have two causes. Twelve nodes need six batches for a pass, and each batch waits for the deletions of the last, which 5 s do not allow. On three nodes, which keep no room for a lost one, the space is missing:
+the lists of two readable snapshots and of the running one take k + 2 (k + reserve) entries before any compaction, and the budget is smaller. Reserving that would cost up to 1.5 KB per user at k = 50, and was not done.
+A simulated search takes no time, so the rounds of a real snapshot leave the compactions more of it.
+
+## Tests
+
+Rounds without snapshots no longer fill a cluster with garbage, and `small_disks_test.cc` expects all their writes to succeed. Another case adds live items until it gets `BUSY`, and then publishes.

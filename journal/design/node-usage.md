@@ -17,4 +17,7 @@ A restarted member whose share fits only while no node is lost is now quarantine
 The prediction assumes equal shares. A prediction per node from the plan would also replace the corrections for uneven regions and late reports, but the coordinator learns the size of a region only from those reports.
 Segments stay a sum over all disks, because a writer takes any disk with room.
 
-Two faults of unequal nodes are matters of placement, which no estimate fixes: a [new, smaller disk](../fixes/disk/added-smaller-disk.md), and a [member that keeps `lacks_memory`](../fixes/memory/member-keeps-lacking-memory.md).
+From cluster version 8, the shards' backups also hold the items, which adds 40 bytes of required memory and one spillable vector per item. By arithmetic, that raises the disk capacity of a user with its items from 27.8 to 29.8 KB.
+The finalization evaluates the same model with those terms, and is refused if the cluster would be full. Index images have no term, since a node deletes them when it needs their space.
+
+One fault of unequal nodes is a matter of placement, which no estimate fixes: a [member that keeps `lacks_memory`](../fixes/memory/member-keeps-lacking-memory.md).

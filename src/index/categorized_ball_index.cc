@@ -71,10 +71,6 @@ void CategorizedBallIndex::RecordQueries(std::span<const float> vectors) const {
 }
 
 void CategorizedBallIndex::AddCopies(const BallSpan& batch, size_t row, std::span<RowCopies> parts) {
-  // Each copy takes the memory of a ball, and the balls of more categories are small enough for index 0.
-  constexpr size_t kMaxCopyCount = 4;
-  // Each further copy has a filter of its own, which admission cannot foresee.
-  constexpr size_t kMaxCopiedFilterBytes = 384;
   const TagView filter = GetRowTag(batch.filters, row);
   const auto add_copy = [&](uint32_t category, Tag copy_filter) {
     parts[category].AddRow(batch.ids[row], batch.vectors.subspan(row * space_.dimension, space_.dimension),
@@ -82,8 +78,8 @@ void CategorizedBallIndex::AddCopies(const BallSpan& batch, size_t row, std::spa
     parts[category].bounds.push_back(batch.bounds[row]);
   };
   const std::optional<CategoryMap::Clause> clause = items_.GetCategories().FindClause(filter);
-  if (!clause || clause->has_other_labels || clause->categories.size() > kMaxCopyCount ||
-      (clause->categories.size() - 1) * filter.GetBytes().size() > kMaxCopiedFilterBytes ||
+  if (!clause || clause->has_other_labels ||
+      (clause->categories.size() > 1 && CountCategoryCopies(filter, tuning_.category_prefix) == 0) ||
       batch.bounds[row] == kUnbounded || items_.IsSelective(filter))
     return add_copy(0, Tag(filter));
   add_copy(clause->categories.front().number, Tag(filter));

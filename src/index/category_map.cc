@@ -7,6 +7,38 @@
 #include "base/probe.h"
 
 namespace snapknn::index {
+namespace {
+
+struct PrefixedGroup {
+  uint32_t group = 0;  // It is 0 if every clause has a label without the prefix.
+  size_t label_count = 0;
+};
+
+PrefixedGroup FindShortestPrefixedGroup(TagView filter, std::string_view prefix) {
+  if (prefix.empty() || filter.GetClauseCount() == 0) return {};
+  constexpr size_t kUnusable = SIZE_MAX / 2;
+  std::array<size_t, TagView::kMaxClauseCount + 1> label_counts{kUnusable};
+  for (const TagView::Label label : filter.GetLabels()) {
+    size_t& count = label_counts[label.group];
+    if (count < kUnusable) count = filter.GetText(label).starts_with(prefix) ? count + 1 : kUnusable;
+  }
+  const uint32_t group =
+      std::min_element(label_counts.begin(), label_counts.begin() + filter.GetClauseCount() + 1) -
+      label_counts.begin();
+  return {group, label_counts[group]};
+}
+
+}  // namespace
+
+size_t CountCategoryCopies(TagView filter, std::string_view prefix) {
+  // Each copy takes the memory of a ball, and the balls of more categories are small enough for index 0.
+  constexpr size_t kMaxCopyCount = 4;
+  // Each further copy has a filter of its own.
+  constexpr size_t kMaxCopiedFilterBytes = 384;
+  const auto [group, label_count] = FindShortestPrefixedGroup(filter, prefix);
+  if (group == 0 || label_count == 0 || label_count > kMaxCopyCount) return 0;
+  return (label_count - 1) * filter.GetBytes().size() > kMaxCopiedFilterBytes ? 0 : label_count - 1;
+}
 
 std::string_view CategoryMap::FindPrefixedLabel(TagView labels) const {
   std::string_view found;
@@ -57,16 +89,7 @@ CategoryMap::Categories CategoryMap::ListCategories(TagView labels) const {
 }
 
 std::optional<CategoryMap::Clause> CategoryMap::FindClause(TagView filter) const {
-  if (numbers_.empty() || filter.GetClauseCount() == 0) return std::nullopt;
-  constexpr size_t kUnusable = SIZE_MAX / 2;
-  std::array<size_t, TagView::kMaxClauseCount + 1> label_counts{kUnusable};
-  for (const TagView::Label label : filter.GetLabels()) {
-    size_t& count = label_counts[label.group];
-    if (count < kUnusable) count = filter.GetText(label).starts_with(prefix_) ? count + 1 : kUnusable;
-  }
-  const uint32_t group =
-      std::min_element(label_counts.begin(), label_counts.begin() + filter.GetClauseCount() + 1) -
-      label_counts.begin();
+  const uint32_t group = numbers_.empty() ? 0 : FindShortestPrefixedGroup(filter, prefix_).group;
   if (group == 0) return std::nullopt;
   Clause clause;
   for (const TagView::Label label : filter.GetLabels()) {

@@ -13,6 +13,10 @@
 
 namespace snapknn::index {
 
+// Returns how many copies beyond the first a ball with `filter` has once all labels with `prefix` are
+// categories. It is 0 if the ball's clause or filter is too large for copies.
+size_t CountCategoryCopies(TagView filter, std::string_view prefix);
+
 // Category 0 stands for no category. A label keeps its category for the life of the map. Const methods may
 // run concurrently.
 class CategoryMap {

@@ -1,5 +1,7 @@
 #include "protocol/records.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace snapknn {
@@ -38,7 +40,11 @@ void CopyGauges(pb::SnapshotRecord& target, const pb::SnapshotRecord& source) {
 
 void AddCounters(pb::Counters& total, const pb::Counters& part) {
   AddRecord(*total.mutable_record(), part.record());
+  const uint64_t max_label_bytes = std::max(total.max_label_bytes(), part.max_label_bytes());
+  const uint64_t max_filter_bytes = std::max(total.max_filter_bytes(), part.max_filter_bytes());
   AddFields(total, part, pb::Counters::kNewItemCountFieldNumber);
+  total.set_max_label_bytes(max_label_bytes);
+  total.set_max_filter_bytes(max_filter_bytes);
 }
 
 void ParseMessage(std::string_view bytes, google::protobuf::MessageLite& message) {

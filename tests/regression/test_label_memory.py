@@ -95,3 +95,36 @@ def test_labels_of_hot_items_stay_within_their_budget(start_limited_cluster):
     # The others shrink the balls, so some of those are demoted again.
     assert 0 < client.take_snapshot().statistics["hot_item_count"] < 1300
     assert_within_limit(cluster)
+
+
+def test_copies_for_new_categories_stay_within_the_capacity(start_limited_cluster, monkeypatch):
+    dimension, languages = 256, [f"lang:{index}" for index in range(4)]
+    monkeypatch.setenv("SNAPKNN_CATEGORY_PREFIX", "lang:")
+    cluster, client = start_limited_cluster(SMALL_LIMIT_MB, node_count=1, dimension=dimension, k=1)
+    generator = np.random.default_rng(0)
+
+    def insert_items(first_id, count):
+        labels = [[languages[index % len(languages)]] for index in range(count)]
+        vectors = generator.standard_normal((count, dimension))
+        client.upsert_items(first_id + np.arange(count), vectors, labels=labels)
+        client.take_snapshot()
+
+    def write_users(first_id):
+        vectors = generator.standard_normal((1000, dimension))
+        client.upsert_users(first_id + np.arange(1000), vectors, filters=[{"any_of": [languages]}] * 1000)
+        client.take_snapshot()
+        return client.get_status()["memory_capacity_used"]
+
+    insert_items(0, 400)  # A label needs 256 items to become a category.
+    user_count = 1000
+    while (initial_fraction := write_users(user_count - 1000)) < 0.7:
+        user_count += 1000
+    initial_bytes = client.take_snapshot().statistics["label_memory_bytes"]
+    insert_items(400, 1000)
+    # A ball gets its copies with its next search.
+    for first_id in range(0, user_count, 1000):
+        assert write_users(first_id) < initial_fraction + 0.1
+    assert (
+        client.take_snapshot().statistics["label_memory_bytes"] > initial_bytes + 2 * user_count * dimension
+    )
+    assert_within_limit(cluster)

@@ -75,6 +75,25 @@ TEST_P(EarlyCompactionTest, NoRoundWaitsAlthoughEachReplacesAllLists) {
   EXPECT_EQ(GetStatus(0).GetValue().epoch(), epoch);
 }
 
+// The rounds of one snapshot follow each other at once, faster than the nodes delete any segment.
+TEST_P(EarlyCompactionTest, NoRoundWaitsInSnapshotsThatSearchAllUsers) {
+  std::map probe_counts = GetProbeCounts();
+  const uint64_t epoch = GetStatus(0).GetValue().epoch();
+  const auto take_snapshots = [&](int snapshot_count, int search_period) {
+    for (int index = 0; index < snapshot_count; ++index, AdvanceTime(5s)) {
+      const bool searches_all_users = index % search_period == 0;
+      ExpireItems(searches_all_users ? kRemovalsPerRound : 1);
+      ASSERT_EQ(TakeSnapshot(0).GetValue().search_count(), searches_all_users ? 1000 : 0);
+    }
+  };
+  take_snapshots(12, /*search_period=*/4);
+  SetDiskLimits(cluster_->GetDisk(0).GetConditions().limit_bytes * 0.97 / 0.94);
+  take_snapshots(8, /*search_period=*/1);
+  EXPECT_GT(GetProbeCounts()["early_compaction"], probe_counts["early_compaction"]);
+  EXPECT_EQ(GetProbeCounts()["round_awaited_disk_space"] - probe_counts["round_awaited_disk_space"], 0);
+  EXPECT_EQ(GetStatus(0).GetValue().epoch(), epoch);
+}
+
 TEST_P(EarlyCompactionTest, AnExportEndsBeforeARoundWaitsAndOnlyOnceItKeepsMuchObsoleteData) {
   SetDiskLimits(cluster_->GetDisk(0).GetConditions().limit_bytes * 0.97 / 0.75);
   std::map probe_counts = GetProbeCounts();

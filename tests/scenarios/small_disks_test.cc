@@ -86,13 +86,13 @@ class SmallDisksTest : public ClusterFixture {
     EXPECT_EQ(DescribeResult(RunCall(SendWrite(0, request))), "OK");
   }
 
-  // Does not wait for the publication.
-  void TakeCutoff() {
+  // By default, it does not wait for the publication.
+  Result<pb::SnapshotRecord> TakeCutoff(std::chrono::milliseconds timeout = 50ms) {
     pb::SnapshotRequest request;
-    request.set_timeout_ms(50);
-    RunCall(cluster_->CallNode<pb::SnapshotRecord>(
-        0, [request](Node& node) { return node.TakeSnapshot(request, {}); }));
+    request.set_timeout_ms(timeout.count());
     first_ids_by_snapshot_.push_back(first_live_id_);
+    return RunCall(cluster_->CallNode<pb::SnapshotRecord>(
+        0, [request](Node& node) { return node.TakeSnapshot(request, {}); }, timeout + 1min));
   }
 
   uint64_t GetLastCutoff() const { return first_ids_by_snapshot_.size() - 1; }
@@ -234,6 +234,30 @@ TEST_P(SmallDisksTest, AcceptsWritesAndPublishesAlthoughRoundsWithoutSnapshotsFi
   ExpectStoredListsExact();
 }
 
+// Each write replaces all lists, and its further items stay outside them.
+TEST_P(SmallDisksTest, PublishesAfterRoundsWithoutSnapshotsHaveFilledTheCluster) {
+  constexpr uint64_t kFarItemCount = 1000;
+  LoadRows(kUserCount, 2000);
+  SetCapacityUsed(0.5);
+  std::string result = "OK";
+  for (uint64_t far_id = 1'000'000; result == "OK" && first_live_id_ > kLayerSize; AdvanceTime(3s)) {
+    pb::WriteRequest request = CreateItemWrite(first_live_id_ - kLayerSize, kLayerSize);
+    const pb::WriteRequest far_items = CreateItemWrite(far_id += kFarItemCount, kFarItemCount);
+    request.mutable_item_ids()->append(far_items.item_ids());
+    request.mutable_item_vectors()->append(far_items.item_vectors());
+    result = DescribeResult(RunCall(SendWrite(0, request)));
+    if (result == "OK") first_live_id_ -= kLayerSize;
+  }
+  EXPECT_THAT(result, HasSubstr("BUSY not enough disk space"));
+  for (int count = 0; count < 3; ++count) {
+    ExpireLayer();
+    TakeCutoff();
+  }
+  ASSERT_TRUE(WaitForLastCutoff());
+  ExpectSpaceReclaimedWithoutFailure();
+  ExpectStoredListsExact();
+}
+
 TEST_P(SmallDisksTest, FreesTheSpaceOfItemsThatWereReplacedWithoutSnapshots) {
   LoadRows(1, 20'000);
   SetCapacityUsed(0.85);
@@ -313,7 +337,8 @@ TEST_P(SmallDisksTest, ClusterAboveItsCapacityRunsNoPassForLittleGarbage) {
   for (int count = 0; count < 6; ++count) {
     if (count == 3) {
       SetDiskLimits(1.45 * SumUsedDiskBytes() / GetParam());
-      ASSERT_GT(WaitForStatus().disk_capacity_used(), 2);
+      // At 2.5, twelve nodes have so little free space that the garbage of three snapshots does need a pass.
+      ASSERT_GE(WaitForStatus().disk_capacity_used(), GetParam() < 12 ? 2.5 : 2.1);
     }
     ASSERT_EQ(PinFirstSnapshot(), "OK");
     pb::WriteRequest request;
@@ -358,8 +383,8 @@ TEST_P(SmallDisksChangesTest, ChangeRecordsLeaveRoomForTheLargestRounds) {
     pb::WriteRequest request;
     AppendValue(*request.mutable_expired_item_ids(), first_live_id_++);
     ASSERT_EQ(DescribeResult(RunCall(SendWrite(0, request))), "OK");
-    TakeCutoff();
-    MeasureTimeUntil([&] { return WaitForStatus().snapshot().snapshot() == GetLastCutoff(); });
+    // The records may delay a snapshot by as long as they are kept.
+    ASSERT_EQ(DescribeResult(TakeCutoff(/*timeout=*/11min)), "OK");
   }
   for (int count = 0; count < 8; ++count) {
     ExpireLayer();

@@ -6,7 +6,7 @@
 
 **Cause.** The admission charged the backlog evenly to all nodes. Skew entered only through the reports of the nodes, which are up to 5 s behind the rounds.
 
-**Fix.** With several regions, `Sequencer::AdmitsItems` charges the backlog's items, and those applied in the last 5 s, to the smallest group at the headroom of the
+**Fix.** With several regions, `Capacity::HasGroupHeadroom` charges the backlog's items, and those applied in the last 5 s, to the smallest group at the headroom of the
 fullest node. A batch with items waits for that room, and its writes of items then get `BUSY`. The batch itself does not count, so a request of any size is admitted
 eventually. The headroom ends at 78% of the limit, not at 75%, so that a load does not slow to nothing below the capacity. A round starts at a quarter of that room.
 The tester's load then peaked at 83 MB, and replacements that moved items to one topic at 87 MB.

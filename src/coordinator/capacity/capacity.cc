@@ -12,15 +12,21 @@
 #include "base/probe.h"
 #include "coordinator/capacity/compaction_plan.h"
 #include "coordinator/models/disk_sizes.h"
+#include "coordinator/models/label_model.h"
 #include "coordinator/placement/partition_owners.h"
 #include "engine/shard/neighbor_list.h"
 #include "partition/planner.h"
+#include "protocol/release.h"
 
 namespace snapknn::coordinator {
 namespace {
 
 // A memory limit of at least this fraction of another counts as equal to it.
 constexpr double kMinEqualLimitRatio = 0.99;
+// The same for disks, whose default limits vary with the other files.
+constexpr double kMinEqualDiskRatio = 0.95;
+// A disk below this fraction of the median never limits the capacity, if the cluster can spare it.
+constexpr double kSmallDiskRatio = 0.5;
 // Items of an unknown region may take this further share, so that a load does not stall just below the
 // capacity.
 constexpr double kUnreportedItemFraction = 0.03;
@@ -63,23 +69,16 @@ Backlog CountAppliedRows(const ClusterState& state) {
   return applied;
 }
 
-// Adds the labels and filters of further rows, whose writes have `written_bytes` of them, to `totals`. An
-// update stores the row's old ones again, so each row counts at least as the mean.
-void AddFutureLabels(pb::SnapshotRecord& totals, uint64_t item_count, uint64_t user_count,
-                     uint64_t written_bytes) {
-  // Until a round has measured them, they count as distinct, with a few copies each.
-  constexpr double kMemoryPerWrittenByte = 8;
-  const double label_bytes =
-      1.0 * totals.label_bytes() * item_count / std::max<uint64_t>(totals.item_count(), 1);
-  const double filter_bytes =
-      1.0 * totals.filter_bytes() * user_count / std::max<uint64_t>(totals.user_count(), 1);
-  const double memory_per_byte =
-      1.0 * totals.label_memory_bytes() / std::max<uint64_t>(totals.label_bytes() + totals.filter_bytes(), 1);
-  totals.set_label_memory_bytes(
-      totals.label_memory_bytes() +
-      std::max((label_bytes + filter_bytes) * memory_per_byte, written_bytes * kMemoryPerWrittenByte));
-  totals.set_label_bytes(totals.label_bytes() + std::max(label_bytes, written_bytes - filter_bytes));
-  totals.set_filter_bytes(totals.filter_bytes() + filter_bytes);
+// Adds the rows of `backlog` to `future`, whose stored labels are those of `head`.
+void AddBacklog(const pb::Head& head, const Backlog& backlog, pb::Head& future) {
+  pb::SnapshotRecord& totals = *future.mutable_totals();
+  const LabelBytes added = EstimateAddedLabelBytes(head, backlog);
+  totals.set_label_bytes(totals.label_bytes() + added.labels);
+  totals.set_filter_bytes(totals.filter_bytes() + added.filters);
+  totals.set_label_memory_bytes(totals.label_memory_bytes() + added.memory);
+  totals.set_user_count(totals.user_count() + backlog.user_count);
+  totals.set_item_count(totals.item_count() + backlog.item_count);
+  totals.set_exclusion_count(totals.exclusion_count() + backlog.exclusion_count);
 }
 
 uint64_t GetMedianLimit(const Capacity::UsagesByName& usages, uint64_t (pb::NodeStatus::*get_limit)() const) {
@@ -95,8 +94,8 @@ bool HasSeveralRegions(const rpc::Topology& topology) {
                              [](const pb::Plan* plan) { return plan->groups_size() != 1; });
 }
 
-bool IsSmallDisk(uint64_t limit_bytes, uint64_t median_bytes) {
-  return limit_bytes > 0 && limit_bytes < median_bytes / 2;
+bool IsSmallDisk(uint64_t limit_bytes, uint64_t median_bytes, double max_ratio = kSmallDiskRatio) {
+  return limit_bytes > 0 && limit_bytes < max_ratio * median_bytes;
 }
 
 }  // namespace
@@ -106,10 +105,11 @@ void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes)
   usage_time_ = now;
   if (now - last_shortage_time_ > kShortageReportTime) last_shortage_.clear();
   if (now - refused_backlog_time_ > kShortageReportTime) refused_backlog_ = {};
-  required_memory_history_.emplace_back(now, EstimateRowBytes(config_, state_.head).required_memory);
+  required_memory_history_.emplace_back(now, EstimateClusterBytes(state_.head).required_memory);
   while (now - required_memory_history_.front().first > kReportDelay) required_memory_history_.pop_front();
-  applied_item_history_.emplace_back(now, applied_item_count_);
-  while (now - applied_item_history_.front().first > kReportDelay) applied_item_history_.pop_front();
+  for (; !unreported_entries_.empty() && now - unreported_entries_.front().first > kReportDelay;
+       unreported_entries_.pop_front())
+    unreported_rows_.CountEntry(unreported_entries_.front().second, -1);
   added_bytes_history_.emplace_back(now, state_.segments.GetAddedBytes());
   // This period has at least two heartbeats.
   while (now - added_bytes_history_.front().first > 0.4 * config_.failure_timeout)
@@ -119,6 +119,9 @@ void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes)
   std::erase_if(reports_, [](const pb::NodeStatus& node) { return node.memory_limit_bytes() == 0; });
   for (const pb::NodeStatus& node : reports_) disk_limits_by_name_[node.name()] = node.disk_limit_bytes();
   resources_ = SumResources();
+  if (resources_.disk_bytes == 0) return disk_samples_.clear();
+  disk_samples_.push_back({now, SumRemovedSegmentBytes(), ComputeMinFreeBytes() + GetSpaceConsumption()});
+  while (now - disk_samples_.front().time > config_.failure_timeout) disk_samples_.pop_front();
 }
 
 uint64_t Capacity::GetLastDiskLimit(const std::string& name) const {
@@ -259,7 +262,7 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
 void Capacity::SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count,
                                 bool counts_skew, Resources& resources) const {
   // The demand already includes the share of a lost node. A node with less memory is expected to spill more.
-  const ClusterLoad load{.rows = EstimateRowBytes(config_, state_.head)};
+  const ClusterLoad load{.rows = EstimateClusterBytes(state_.head)};
   const auto predict_bytes = [&](const pb::NodeStatus* node) {
     return PredictNodeUsage(load, survivor_count, node->memory_limit_bytes()).scratch_bytes;
   };
@@ -349,8 +352,8 @@ engine::ListBudgets Capacity::GrantListBudgets(const Backlog& backlog) {
     const RowBytes rows = EstimateFutureBytes(backlog, EstimateBallCopies(), budgets);
     const DiskDemands demands = GetDiskDemands(resources_, backlog, rows);
     Grant grant = grant_;
-    bool fits =
-        EstimateRequiredFreeBytes(resources_, backlog, rows) <= GetFreeSegmentBytes() * GetCopyCount();
+    bool fits = EstimateRequiredSpace(resources_, backlog, rows).GetTotalBytes() <=
+                GetFreeSegmentBytes() * GetCopyCount();
     for (size_t index = 0; index < demands.size(); ++index) {
       grant.added_bytes[index] = demands[index].needed_bytes - min_demands[index].needed_bytes;
       fits &= grant.added_bytes[index] <=
@@ -405,21 +408,33 @@ bool Capacity::NeedsGrantedSpace(const Backlog& backlog) const {
   return !std::ranges::equal(grant_.added_bytes, demands, std::less(), {}, &Demand::GetHeadroomBytes);
 }
 
+bool Capacity::DoBackupsHoldItems(uint32_t cluster_version) const {
+  return cluster_version >= kClusterVersion8 && GetCopyCount() > 1;
+}
+
+RowBytes Capacity::EstimateClusterBytes(const pb::Head& head,
+                                        std::optional<engine::ListBudgets> budgets) const {
+  RowBytes rows = EstimateRowBytes(config_, head, budgets);
+  if (DoBackupsHoldItems(state_.head.format_version())) AddBackupItemBytes(config_, head.totals(), rows);
+  return rows;
+}
+
 RowBytes Capacity::EstimateFutureBytes(const Backlog& backlog, double ball_copies,
                                        std::optional<engine::ListBudgets> budgets) const {
+  const Backlog applied = backlog.entry_count > 0 ? CountAppliedRows(state_) : Backlog();
+  Backlog remaining = backlog;
+  for (const auto count :
+       {&Backlog::item_count, &Backlog::user_count, &Backlog::exclusion_count, &Backlog::label_bytes,
+        &Backlog::updated_item_count, &Backlog::unfiltered_user_count})
+    remaining.*count -= std::min(remaining.*count, applied.*count);
   pb::Head future;
   pb::SnapshotRecord& totals = *future.mutable_totals() = state_.head.totals();
-  const Backlog applied = backlog.entry_count > 0 ? CountAppliedRows(state_) : Backlog();
-  const uint64_t user_count = backlog.user_count - std::min(backlog.user_count, applied.user_count);
-  const uint64_t item_count = backlog.item_count - std::min(backlog.item_count, applied.item_count);
-  AddFutureLabels(totals, item_count, user_count,
-                  backlog.label_bytes - std::min(backlog.label_bytes, applied.label_bytes));
-  totals.set_user_count(totals.user_count() + user_count);
-  totals.set_item_count(std::max<uint64_t>(totals.item_count() + item_count, GetListLength(config_)));
-  totals.set_exclusion_count(totals.exclusion_count() + backlog.exclusion_count -
-                             std::min(backlog.exclusion_count, applied.exclusion_count));
+  AddBacklog(state_.head, remaining, future);
+  totals.set_item_count(std::max<uint64_t>(totals.item_count(), GetListLength(config_)));
   totals.set_ball_copy_count(static_cast<uint64_t>(totals.user_count() * ball_copies));
-  RowBytes rows = EstimateRowBytes(config_, future, budgets);
+  future.set_future_category_copy_count(1.0 * state_.head.future_category_copy_count() * totals.user_count() /
+                                        std::max<uint64_t>(state_.head.totals().user_count(), 1));
+  RowBytes rows = EstimateClusterBytes(future, budgets);
   rows.round_growth +=
       std::min<uint64_t>(totals.user_count(), state_.topology->GetShardCount()) *
       engine::ComputeMaxListGrowth(config_, engine::GetMinListBudgets(config_)).shard_round_bytes;
@@ -480,7 +495,7 @@ MemorySkew Capacity::MeasureMemorySkew() const {
   // Writes continue during a replan that starts at this share of the capacity.
   constexpr double kNearlyFullFraction = 0.9;
   if (resources_.node_count == 0) return {};
-  const Demand demand = GetMemoryDemand(resources_, {});
+  const Demand demand = GetMemoryDemand(resources_, Backlog());
   const Demand disk = GetDiskDemand(resources_, {});
   const bool is_disk_uneven = disk.skew_bytes > kMinSkewFraction * disk.available_bytes;
   const bool is_disk_nearly_full =
@@ -494,8 +509,7 @@ MemorySkew Capacity::MeasureMemorySkew() const {
           kOverheadFraction * resources_.memory_limit_bytes / partition::GetIndexRowBytes(config_.space)};
 }
 
-Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const Backlog& backlog) const {
-  const ClusterLoad load = EstimateFutureLoad(backlog);
+Capacity::Demand Capacity::GetMemoryDemand(const Resources& resources, const ClusterLoad& load) const {
   return {load.rows.required_memory +
               std::max(resources.unusable_memory_bytes, SumOverheadBytes(resources, load)),
           resources.usable_memory_bytes};
@@ -511,9 +525,8 @@ const Capacity::SegmentSizes& Capacity::GetSegmentSizes() const {
   return segment_sizes_;
 }
 
-double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Backlog& backlog,
-                                           const RowBytes& rows, double compacted_growth,
-                                           double min_compaction_bytes) const {
+Capacity::RequiredSpace Capacity::EstimateRequiredSpace(const Resources& resources, const Backlog& backlog,
+                                                        const RowBytes& rows, double compacted_growth) const {
   // The lists of pending users are part of the delta quota.
   const RowBytes stored_rows = EstimateRowBytes(config_, state_.head);
   const double new_row_bytes =
@@ -529,8 +542,8 @@ double Capacity::EstimateRequiredFreeBytes(const Resources& resources, const Bac
                                   sizes.pending_checkpoint_bytes;
   const double scratch_growth =
       EstimatePeakScratchBytes(rows, resources.usable_memory_bytes) - resources.scratch_bytes;
-  return growth_bytes * GetCopyCount() + std::max(min_compaction_bytes, compaction_bytes * GetCopyCount()) +
-         std::max(0.0, scratch_growth);
+  return {growth_bytes * GetCopyCount() + std::max(0.0, scratch_growth),
+          std::max(0.0, compaction_bytes * GetCopyCount())};
 }
 
 double Capacity::EstimatePeakBytes(const Resources& resources, const RowBytes& rows) const {
@@ -574,6 +587,13 @@ bool Capacity::DoRowsExceedDisks(const Backlog& backlog) const {
   return DoesPeakExceedDisks(rows);
 }
 
+bool Capacity::DoStoredRowsExceedCapacity(const Resources& resources) const {
+  const RowBytes rows = EstimateFutureBytes({}, EstimateBallCopies());
+  return EstimatePeakBytes(resources, rows) > kUsableDiskFraction * resources.disk_bytes ||
+         EstimatePeakScratchBytes(rows, resources.usable_memory_bytes) >
+             kUsableDiskFraction * resources.max_scratch_bytes;
+}
+
 bool Capacity::MayRoundExceedDiskSpace(const Backlog& backlog) const {
   if (failed_round_ > state_.head.round().number() && !HasDiskSpaceForRound(backlog)) return true;
   // While a second version of all shards fits, the usual snapshots do too.
@@ -593,10 +613,11 @@ Capacity::DiskDemands Capacity::GetDiskDemands(const Resources& resources, const
       std::max(0.0, state_.GetShardSegmentBytes() - sizes.pending_checkpoint_bytes - sizes.compacted_bytes);
   // New data must leave the reserves alone. It exists twice, since a round writes its deltas before it
   // deletes the log.
+  const RequiredSpace required = EstimateRequiredSpace(resources, backlog, rows, list_growth);
   const double measured_bytes =
       used_bytes + (backlog.byte_count - std::min(garbage_bytes, list_growth)) * GetCopyCount() +
-      EstimateRequiredFreeBytes(resources, backlog, rows, list_growth,
-                                kDiskReserveFraction * (used_bytes - resources.scratch_bytes));
+      required.round_bytes +
+      std::max(required.compaction_bytes, kDiskReserveFraction * (used_bytes - resources.scratch_bytes));
   return {Demand{std::max(EstimatePeakBytes(resources, rows), measured_bytes) + resources.skew_disk_bytes,
                  kUsableDiskFraction * resources.disk_bytes, resources.skew_disk_bytes},
           Demand{EstimatePeakScratchBytes(rows, resources.usable_memory_bytes) + resources.skew_scratch_bytes,
@@ -604,13 +625,15 @@ Capacity::DiskDemands Capacity::GetDiskDemands(const Resources& resources, const
                  /*is_for_scratch_files=*/true}};
 }
 
-Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backlog& backlog) const {
-  const auto [total, scratch] = GetDiskDemands(resources, backlog, EstimateFutureBytes(backlog));
+Capacity::Demand Capacity::GetDiskDemand(const Resources& resources, const Backlog& backlog,
+                                         const RowBytes& rows) const {
+  const auto [total, scratch] = GetDiskDemands(resources, backlog, rows);
   return scratch.needed_bytes * total.available_bytes > total.needed_bytes * scratch.available_bytes ? scratch
                                                                                                      : total;
 }
 
-std::string Capacity::DescribeShortage(const Resources& resources, const Backlog& backlog) const {
+std::string Capacity::DescribeShortage(const Resources& resources, const Backlog& backlog,
+                                       const ClusterLoad& load) const {
   if (resources.node_count == 0) return "";
   const auto describe_demand = [&](const Demand& demand, std::string_view resource, std::string_view flag) {
     return fmt::format(
@@ -620,12 +643,12 @@ std::string Capacity::DescribeShortage(const Resources& resources, const Backlog
         resources.survives_domain_loss ? "failure domain" : "node",
         MayRoundExceedDiskSpace(backlog) ? "Add" : "Remove items or users, add", flag);
   };
-  if (const Demand memory = GetMemoryDemand(resources, backlog); memory.IsShort()) {
+  if (const Demand memory = GetMemoryDemand(resources, load); memory.IsShort()) {
     return describe_demand(
         memory, resources.unusable_memory_bytes > 0 ? "memory on " + resources.fullest_node_name : "memory",
         "--memory-limit");
   }
-  const Demand disk = GetDiskDemand(resources, backlog);
+  const Demand disk = GetDiskDemand(resources, backlog, load.rows);
   if (!disk.IsShort()) return "";
   if (disk.is_for_scratch_files)
     return describe_demand(disk, "disk space for spilled rows on " + resources.fullest_disk_node_name,
@@ -743,10 +766,14 @@ std::vector<std::string_view> Capacity::FindUndersizedDisks(const UsagesByName& 
                                                             const Backlog& backlog) {
   if (usages.empty() || resources_.node_count == 0) return {};
   const uint64_t median_bytes = GetMedianLimit(usages, &pb::NodeStatus::disk_limit_bytes);
+  // Admission never leads there, so a disk has then arrived or shrunk. A cluster that fills keeps its nodes.
+  const bool is_above_capacity = DoStoredRowsExceedCapacity(SumResources("", usages));
   std::vector<std::string_view> names;
   UsagesByName assumed_usages;
   for (const auto& [name, usage] : usages) {
-    if (!IsSmallDisk(usage->disk_limit_bytes(), median_bytes)) continue;
+    const uint64_t limit_bytes = usage->disk_limit_bytes();
+    if (!IsSmallDisk(limit_bytes, median_bytes, is_above_capacity ? kMinEqualDiskRatio : kSmallDiskRatio))
+      continue;
     const rpc::NodeId node = state_.topology->FindNode(name);
     if (node == rpc::kNoNode || state_.topology->GetMember(node).is_draining()) continue;
     names.push_back(name);
@@ -797,27 +824,44 @@ void Capacity::RequireHeadroom(const Backlog& backlog) {
   throw Error(ErrorCode::kBusy, "{}", last_shortage_);
 }
 
-double Capacity::GetGroupMemoryUtilization(uint64_t item_count) const {
+double Capacity::GetGroupUtilization(const Backlog& backlog) const {
   if (resources_.node_count == 0 || !HasSeveralRegions(*state_.topology)) return 0;
   pb::Head head;
-  head.mutable_totals()->set_item_count(item_count);
-  return EstimateRowBytes(config_, head).required_memory / state_.topology->GetMinGroupSize() /
-         resources_.node_headroom_bytes;
-}
-
-double Capacity::GetGroupUtilization(uint64_t item_count) const {
-  if (resources_.node_count == 0 || !HasSeveralRegions(*state_.topology)) return 0;
-  pb::Head head;
-  head.mutable_totals()->set_item_count(item_count);
+  AddBacklog(state_.head,
+             {.item_count = backlog.item_count,
+              .label_bytes = backlog.item_label_bytes,
+              .updated_item_count = backlog.updated_item_count},
+             head);
+  // The shards' backups are spread evenly, whatever the items' region is.
   const RowBytes rows = EstimateRowBytes(config_, head);
+  const double group_size = state_.topology->GetMinGroupSize();
   // Required memory displaces cached rows. Each vector is stored once by its group and once by its shard.
-  const double node_bytes = (rows.required_memory + rows.checkpoints) / state_.topology->GetMinGroupSize() +
-                            rows.checkpoints / resources_.node_count;
-  return std::max(GetGroupMemoryUtilization(item_count), node_bytes / resources_.node_storage_bytes);
+  const double storage_bytes =
+      (rows.required_memory + rows.checkpoints) / group_size + rows.checkpoints / resources_.node_count;
+  return std::max(rows.required_memory / group_size / resources_.node_headroom_bytes,
+                  storage_bytes / resources_.node_storage_bytes);
 }
 
-uint64_t Capacity::CountUnreportedItems() const {
-  return applied_item_count_ - (applied_item_history_.empty() ? 0 : applied_item_history_.front().second);
+void Capacity::RecordAppliedEntry(const pb::LogEntry& entry) {
+  if (entry.item_count() == 0) return;
+  unreported_entries_.emplace_back(usage_time_, entry);
+  unreported_rows_.CountEntry(entry, 1);
+}
+
+void Capacity::RequireHeadroomForVersion(uint32_t cluster_version, const Backlog& backlog) const {
+  if (!state_.topology || DoBackupsHoldItems(state_.head.format_version()) ||
+      !DoBackupsHoldItems(cluster_version))
+    return;
+  if (!EnsureUsage()) throw Error(ErrorCode::kTryAgain, "{}", kNoUsageMessage);
+  ClusterLoad load = EstimateFutureLoad(backlog);
+  pb::SnapshotRecord totals = state_.head.totals();
+  totals.set_item_count(totals.item_count() + backlog.item_count);
+  AddBackupItemBytes(config_, totals, load.rows);
+  if (const std::string shortage = DescribeShortage(resources_, backlog, load); !shortage.empty()) {
+    throw Error(ErrorCode::kInvalid,
+                "cluster version {} also keeps the items on each shard's backup, which would leave {}",
+                cluster_version, shortage);
+  }
 }
 
 std::string Capacity::DescribeBlockedReclamation() const {
@@ -889,7 +933,8 @@ void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& statu
     status.add_problems(fmt::format(
         "snapshots may stop for lack of disk space: their rounds may need {}, but {} is free. "
         "Removals free nothing before the pending snapshots are published. Add nodes, or raise --disk-limit",
-        FormatByteSize(EstimateRequiredFreeBytes(resources_, backlog, rows, EstimateListGrowth(rows))),
+        FormatByteSize(
+            EstimateRequiredSpace(resources_, backlog, rows, EstimateListGrowth(rows)).GetTotalBytes()),
         FormatByteSize(GetFreeSegmentBytes() * GetCopyCount())));
   }
 }
@@ -911,20 +956,59 @@ double Capacity::ComputeFreeDiskBytesAfterGc() const {
   return std::max(0.0, resources_.max_segment_bytes - ComputeReferencedDiskBytes());
 }
 
+double Capacity::ComputeMinFreeBytes() const {
+  const double unreported_bytes = state_.segments.GetAddedBytes() - added_bytes_history_.front().second;
+  return resources_.free_disk_bytes / GetCopyCount() - unreported_bytes;
+}
+
 double Capacity::GetFreeSegmentBytes() const {
   if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
-  const double unreported_bytes = state_.segments.GetAddedBytes() - added_bytes_history_.front().second;
-  return std::clamp(resources_.free_disk_bytes / GetCopyCount() - unreported_bytes, 0.0,
-                    ComputeFreeDiskBytesAfterGc() / GetCopyCount());
+  return std::clamp(ComputeMinFreeBytes(), 0.0, GetFreeSegmentBytesAfterGc());
 }
 
 bool Capacity::HasUndeletedSegments() const {
   return GetFreeSegmentBytes() * GetCopyCount() < 0.9 * ComputeFreeDiskBytesAfterGc();
 }
 
-bool Capacity::HasDiskSpaceForRound(const Backlog& backlog) const {
-  return !EnsureUsage() || resources_.disk_bytes == 0 ||
-         GetFreeSegmentBytes() * GetCopyCount() >= EstimateRequiredFreeBytes(backlog);
+double Capacity::SumRemovedSegmentBytes() const {
+  return state_.segments.GetAddedBytes() - ComputeReferencedDiskBytes() / GetCopyCount();
+}
+
+double Capacity::GetSpaceConsumption() const {
+  return state_.segments.GetAddedBytes() - resources_.max_segment_bytes / GetCopyCount();
+}
+
+// What was free at any recent time is still free, less what has been consumed since.
+double Capacity::EstimateWritableBytes() const {
+  const double budget_bytes = std::ranges::max(disk_samples_, {}, &DiskSample::budget_bytes).budget_bytes;
+  return std::min({std::max(GetFreeSegmentBytes(), budget_bytes - GetSpaceConsumption()),
+                   resources_.free_disk_bytes / GetCopyCount(), GetFreeSegmentBytesAfterGc()});
+}
+
+// The metadata has no delay, but lacks padding and orphans. The reports have those, and also obsolete files.
+double Capacity::GetReclaimedFreeBytes(const RewriteProgress& rewrite) const {
+  const double replaced_bytes = SumRemovedSegmentBytes() - disk_samples_.front().removed_bytes;
+  return std::min(GetFreeSegmentBytesAfterGc() + rewrite.committed_bytes,
+                  resources_.free_disk_bytes / GetCopyCount() + replaced_bytes + rewrite.planned_bytes);
+}
+
+bool Capacity::IsDeletionPending() const {
+  return resources_.disk_bytes > 0 && EstimateWritableBytes() < 0.9 * GetReclaimedFreeBytes();
+}
+
+// A running batch and the segments that it has replaced are what the compaction's room is for.
+bool Capacity::HasDiskSpaceForRound(const Backlog& backlog, const RewriteProgress& rewrite) const {
+  if (!EnsureUsage() || resources_.disk_bytes == 0) return true;
+  const RequiredSpace required = EstimateRequiredSpace(resources_, backlog, EstimateFutureBytes(backlog));
+  const double unwritten_bytes = std::max(0.0, rewrite.planned_bytes - rewrite.committed_bytes);
+  return (EstimateWritableBytes() - unwritten_bytes) * GetCopyCount() >= required.round_bytes &&
+         GetReclaimedFreeBytes(rewrite) * GetCopyCount() >= required.GetTotalBytes();
+}
+
+bool Capacity::HasUnusedSpaceForRound(const Backlog& backlog) const {
+  return resources_.disk_bytes == 0 ||
+         GetFreeSegmentBytes() * GetCopyCount() >=
+             EstimateRequiredSpace(resources_, backlog, EstimateFutureBytes(backlog)).GetTotalBytes();
 }
 
 double Capacity::GetLogUtilization(const Backlog& backlog) const {
@@ -936,7 +1020,7 @@ double Capacity::GetSpareDiskBytes() const {
   if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
   const RowBytes rows = EstimateFutureBytes({});
   return kCompactionStartFraction * resources_.disk_bytes - resources_.used_disk_bytes -
-         EstimateRequiredFreeBytes(resources_, {}, rows, EstimateListGrowth(rows));
+         EstimateRequiredSpace(resources_, {}, rows, EstimateListGrowth(rows)).GetTotalBytes();
 }
 
 bool Capacity::HasRoomForAllShards() const {

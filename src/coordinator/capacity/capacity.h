@@ -20,6 +20,12 @@
 
 namespace snapknn::coordinator {
 
+// The sizes of one copy of the output of a running batch of compactions, checkpoints or delta runs.
+struct RewriteProgress {
+  double planned_bytes = 0;
+  double committed_bytes = 0;
+};
+
 class Capacity {
  public:
   // `config` and `state` must outlive this object. `record_usage` must call RecordUsage. It runs before a
@@ -32,14 +38,16 @@ class Capacity {
 
   // Throws Error(kBusy), naming the resource, if the cluster has no room for `backlog`. Takes constant time.
   void RequireHeadroom(const Backlog& backlog);
-  // Returns the memory of `item_count` further items over the room of the fullest node, if all of them belong
-  // to its region. It is 0 with one region, whose items are spread evenly.
-  double GetGroupMemoryUtilization(uint64_t item_count) const;
-  // Returns the larger of that, and the same share for their vectors, which may spill to the node's disk.
-  double GetGroupUtilization(uint64_t item_count) const;
-  void RecordAppliedItems(uint64_t item_count) { applied_item_count_ += item_count; }
-  // Returns how many of those the reports of the nodes may not include yet.
-  uint64_t CountUnreportedItems() const;
+  // Returns the memory or the disk space of the items of `backlog` over the room of the fullest node, if all
+  // of them belong to its region. It is 0 with one region, whose items are spread evenly.
+  double GetGroupUtilization(const Backlog& backlog) const;
+  // Returns whether that room suffices for them and for the applied items that the nodes have not reported.
+  bool HasGroupHeadroom(const Backlog& backlog) const {
+    return GetGroupUtilization(backlog) + GetGroupUtilization(unreported_rows_) < 1;
+  }
+  void RecordAppliedEntry(const pb::LogEntry& entry);
+  // Throws Error(kInvalid) if `cluster_version` stores more, and the cluster would be full with it.
+  void RequireHeadroomForVersion(uint32_t cluster_version, const Backlog& backlog) const;
   // The newest usage of each process, by the name of its node.
   using UsagesByName = std::map<std::string_view, const pb::NodeStatus*>;
   // Throws Error(kInvalid) if the cluster would be full after a drain of the node `name`, and
@@ -94,9 +102,11 @@ class Capacity {
   double ComputeMaxPartitionRows(double tolerance_share) const;
   MemorySkew MeasureMemorySkew() const;
 
-  // Returns whether the disks have room for `backlog` and a round with the smallest delta quota, and for a
-  // compaction after it.
-  bool HasDiskSpaceForRound(const Backlog& backlog) const;
+  // Returns whether the disks have room for `backlog` and a round with the smallest delta quota beside the
+  // running `rewrite`, and for a compaction once its replaced segments are deleted.
+  bool HasDiskSpaceForRound(const Backlog& backlog, const RewriteProgress& rewrite = {}) const;
+  // Returns whether both have room without any deletion, even if no report has the recent segments.
+  bool HasUnusedSpaceForRound(const Backlog& backlog) const;
   // Returns whether the rows alone need more than all live disks, so that no compaction can make that room.
   bool DoRowsExceedDisks(const Backlog& backlog) const;
   // Returns the size of `backlog` over the disk space that a full cluster keeps for the log of removals, or 0
@@ -110,6 +120,8 @@ class Capacity {
   double GetFreeSegmentBytesAfterGc() const { return ComputeFreeDiskBytesAfterGc() / GetCopyCount(); }
   // Returns whether segments that the metadata does not refer to may take a good part of that space.
   bool HasUndeletedSegments() const;
+  // The same for the segments that have just been replaced, which the nodes delete within seconds.
+  bool IsDeletionPending() const;
   // Returns whether the disks would stay far from their capacity with a second copy of all shards.
   bool HasRoomForAllShards() const;
 
@@ -177,6 +189,20 @@ class Capacity {
     std::array<double, 2> added_bytes{};
   };
 
+  // The free disk space, all copies included, that the next round needs.
+  struct RequiredSpace {
+    double GetTotalBytes() const { return round_bytes + compaction_bytes; }
+
+    double round_bytes;       // It may write this much to the segments and the scratch files.
+    double compaction_bytes;  // This much must remain, so that compactions can free its obsolete rows.
+  };
+
+  struct DiskSample {
+    Duration time;
+    double removed_bytes;  // SumRemovedSegmentBytes.
+    double budget_bytes;   // ComputeMinFreeBytes plus GetSpaceConsumption.
+  };
+
   // The sizes of one copy, by compaction_plan.h.
   struct SegmentSizes {
     std::array<uint64_t, 3> key{};  // These values of the state change whenever the sizes do.
@@ -209,6 +235,11 @@ class Capacity {
   // Returns the size of all copies of one shard's checkpoint.
   double EstimateShardDiskBytes() const;
   double EstimateBallCopies() const;
+  // Returns whether the shards have backups that hold items at `cluster_version`.
+  bool DoBackupsHoldItems(uint32_t cluster_version) const;
+  // Returns EstimateRowBytes with what the backups of this cluster add.
+  RowBytes EstimateClusterBytes(const pb::Head& head,
+                                std::optional<engine::ListBudgets> budgets = std::nullopt) const;
   // Returns the smallest budgets, with an entry budget that includes the surplus which the shards store now.
   engine::ListBudgets GetHeldBudgets(const Backlog& backlog) const;
   RowBytes EstimateFutureBytes(const Backlog& backlog, double ball_copies,
@@ -218,29 +249,47 @@ class Capacity {
 
   const SegmentSizes& GetSegmentSizes() const;
   // Returns the free disk space that `backlog`, a round of `rows` and a compaction need, if one copy of the
-  // compacted shards also grows by `compacted_growth`. The compaction's part is at least
-  // `min_compaction_bytes`.
-  double EstimateRequiredFreeBytes(const Resources& resources, const Backlog& backlog, const RowBytes& rows,
-                                   double compacted_growth = 0, double min_compaction_bytes = 0) const;
-  double EstimateRequiredFreeBytes(const Backlog& backlog) const {
-    return EstimateRequiredFreeBytes(resources_, backlog, EstimateFutureBytes(backlog));
-  }
+  // compacted shards also grows by `compacted_growth`.
+  RequiredSpace EstimateRequiredSpace(const Resources& resources, const Backlog& backlog,
+                                      const RowBytes& rows, double compacted_growth = 0) const;
   // Returns how much more the disks can hold before IsDiskSpaceLow.
   double GetSpareDiskBytes() const;
   // Returns the free disk space by the metadata, which has no delay but lacks the undeleted segments.
   double ComputeFreeDiskBytesAfterGc() const;
   double ComputeReferencedDiskBytes() const;
+  // Returns the size of one copy of all segments that have lost their last reference, plus a constant.
+  double SumRemovedSegmentBytes() const;
+  // Returns a counter of bytes per copy that rises with each committed segment, with the scratch files, and
+  // with lower limits. Deletions leave it unchanged.
+  double GetSpaceConsumption() const;
+  // Returns the reported free space per copy, less the segments that the reports may lack. It may be
+  // negative.
+  double ComputeMinFreeBytes() const;
+  // Returns GetFreeSegmentBytes, but does not subtract a recent segment again that the reports already have.
+  double EstimateWritableBytes() const;
+  // Returns the size of one copy of the segments that fit once the nodes have deleted those that have just
+  // been replaced, and the output of `rewrite`.
+  double GetReclaimedFreeBytes(const RewriteProgress& rewrite = {}) const;
 
   double EstimatePeakBytes(const Resources& resources, const RowBytes& rows) const;
   // Leaves out the change records, and the loss of a node.
   bool DoesPeakExceedDisks(RowBytes rows) const;
+  // Returns whether the stored rows alone exceed the disk capacity of `resources`. No admitted write causes
+  // that.
+  bool DoStoredRowsExceedCapacity(const Resources& resources) const;
   // Returns whether a round has failed without its room, or a pending snapshot may not fit.
   bool MayRoundExceedDiskSpace(const Backlog& backlog) const;
 
-  Demand GetMemoryDemand(const Resources& resources, const Backlog& backlog) const;
+  Demand GetMemoryDemand(const Resources& resources, const ClusterLoad& load) const;
+  Demand GetMemoryDemand(const Resources& resources, const Backlog& backlog) const {
+    return GetMemoryDemand(resources, EstimateFutureLoad(backlog));
+  }
   DiskDemands GetDiskDemands(const Resources& resources, const Backlog& backlog, const RowBytes& rows) const;
   // Returns the one of those with the larger share.
-  Demand GetDiskDemand(const Resources& resources, const Backlog& backlog) const;
+  Demand GetDiskDemand(const Resources& resources, const Backlog& backlog, const RowBytes& rows) const;
+  Demand GetDiskDemand(const Resources& resources, const Backlog& backlog) const {
+    return GetDiskDemand(resources, backlog, EstimateFutureBytes(backlog));
+  }
 
   // Returns the delta quota at which the rows that a round copies fit into the scratch files, or nothing if a
   // copy of all lists fits.
@@ -249,7 +298,11 @@ class Capacity {
   bool NeedsGrantedSpace(const Backlog& backlog) const;
 
   // Names the resource that has no room for `backlog`, and the remedy. The result is empty if all have room.
-  std::string DescribeShortage(const Resources& resources, const Backlog& backlog) const;
+  std::string DescribeShortage(const Resources& resources, const Backlog& backlog,
+                               const ClusterLoad& load) const;
+  std::string DescribeShortage(const Resources& resources, const Backlog& backlog) const {
+    return resources.node_count == 0 ? "" : DescribeShortage(resources, backlog, EstimateFutureLoad(backlog));
+  }
   pb::RowCosts ComputeRowCosts(Backlog backlog) const;
   // Returns why a compaction that is due frees no space, or an empty string.
   std::string DescribeBlockedReclamation() const;
@@ -265,8 +318,11 @@ class Capacity {
   std::deque<std::pair<Duration, double>> required_memory_history_;
   // The same for SegmentDirectory::GetAddedBytes.
   std::deque<std::pair<Duration, uint64_t>> added_bytes_history_;
-  uint64_t applied_item_count_ = 0;
-  std::deque<std::pair<Duration, uint64_t>> applied_item_history_;
+  std::deque<DiskSample>
+      disk_samples_;  // They span the time in which the nodes delete a segment, and report that.
+  // The applied entries with items that the reports may not include yet, and their totals.
+  std::deque<std::pair<Duration, pb::LogEntry>> unreported_entries_;
+  Backlog unreported_rows_;
   Resources resources_;
   mutable SegmentSizes segment_sizes_;
   uint64_t failed_round_ = 0;

@@ -5,6 +5,7 @@
 #include "coordinator/placement/placement.h"
 #include "partition/planner.h"
 #include "protocol/headroom.h"
+#include "protocol/release.h"
 
 namespace snapknn::coordinator::capacity_test {
 namespace {
@@ -202,19 +203,73 @@ TEST_F(CapacityTest, ItemsOfSeveralRegionsAreChargedToTheFullestGroup) {
   nodes_[3].set_required_memory_bytes(680 * kMegabyte);
   const uint64_t item_count = CountItems(200e6 / kRowMemoryBytes, /*survivor_count=*/1);
   RecordAndDescribe();
-  EXPECT_EQ(capacity_.GetGroupMemoryUtilization(item_count), 0);
+  EXPECT_EQ(capacity_.GetGroupUtilization({.item_count = item_count}), 0);
   CreateRegionsOfTwoNodes();
   RecordAndDescribe();
-  EXPECT_NEAR(capacity_.GetGroupMemoryUtilization(item_count), 1, 1e-4);
+  EXPECT_NEAR(capacity_.GetGroupUtilization({.item_count = item_count}), 1, 1e-4);
 }
 
-TEST_F(CapacityTest, AppliedItemsAreUnreportedUntilTheWindowOfTheNodesHasPassed) {
+TEST_F(CapacityTest, AppliedItemsAndTheirLabelsAreChargedUntilTheWindowOfTheNodesHasPassed) {
+  CreateRegionsOfTwoNodes();
+  for (const auto& [item_count, label_bytes] :
+       {std::pair(CountItems(1), uint64_t{0}), {1, 200 * kMegabyte}}) {
+    const Duration start_time = label_bytes == 0 ? 0min : 1min;
+    pb::LogEntry entry;
+    entry.set_item_count(item_count);
+    entry.set_label_bytes(label_bytes);
+    Backlog backlog;
+    backlog.CountEntry(entry, 1);
+    RecordAndDescribe(start_time);
+    EXPECT_FALSE(capacity_.HasGroupHeadroom(backlog));
+    capacity_.RecordAppliedEntry(entry);
+    RecordAndDescribe(start_time + kRequiredMemoryWindow);
+    EXPECT_FALSE(capacity_.HasGroupHeadroom({}));
+    RecordAndDescribe(start_time + 2 * kRequiredMemoryWindow);
+    EXPECT_TRUE(capacity_.HasGroupHeadroom({}));
+  }
+}
+
+TEST_F(CapacityTest, RowsThatKeepTheirLabelsOrFiltersCountAsTheLargestOnes) {
+  SetDiskLimits({2500, 2500, 2500, 2500});
+  StoreRows(100'000, 10'000);
+  state_.head.mutable_totals()->set_label_bytes(500 * kMegabyte);
+  state_.head.mutable_totals()->set_filter_bytes(500 * kMegabyte);
+  state_.head.set_max_label_bytes(30'000);
+  state_.head.set_max_filter_bytes(300'000);
+  ASSERT_LT(RecordAndDescribe().disk_capacity_used(), 0.9);
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.item_count = 15'000}));
+  EXPECT_THROW(capacity_.RequireHeadroom({.item_count = 15'000, .updated_item_count = 15'000}), Error);
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.item_count = 1000, .updated_item_count = 1000}));
+  EXPECT_NO_THROW(capacity_.RequireHeadroom({.user_count = 1500}));
+  EXPECT_THROW(capacity_.RequireHeadroom({.user_count = 1500, .unfiltered_user_count = 1500}), Error);
+}
+
+TEST_F(CapacityTest, FinalizationNeedsRoomForTheItemsOfTheBackups) {
+  state_.head.set_format_version(kClusterVersion8 - 1);
+  StoreRows(CountItems(0.8));
   RecordAndDescribe();
-  capacity_.RecordAppliedItems(1000);
-  RecordAndDescribe(kRequiredMemoryWindow);
-  EXPECT_EQ(capacity_.CountUnreportedItems(), 1000);
-  RecordAndDescribe(2 * kRequiredMemoryWindow);
-  EXPECT_EQ(capacity_.CountUnreportedItems(), 0);
+  EXPECT_NO_THROW(capacity_.RequireHeadroomForVersion(kClusterVersion8, {}));
+  StoreRows(CountItems(0.85));
+  RecordAndDescribe(1min);
+  EXPECT_NO_THROW(capacity_.RequireHeadroomForVersion(kClusterVersion8 - 1, {}));
+  EXPECT_THAT([&] { capacity_.RequireHeadroomForVersion(kClusterVersion8, {}); },
+              ThrowsMessage<Error>(HasSubstr("backup, which would leave not enough memory")));
+  state_.head.set_format_version(kClusterVersion8);
+  EXPECT_NEAR(RecordAndDescribe(2min).memory_capacity_used(), 0.85 * 220 / 180, 1e-3);
+}
+
+TEST_F(CapacityTest, SmallerDiskIsUndersizedOnlyIfTheStoredRowsExceedTheCapacityWithIt) {
+  const auto find_undersized_disks = [&](uint64_t last_disk_megabytes) {
+    SetDiskLimits({1000, 1000, 1000, last_disk_megabytes});
+    RecordAndDescribe();
+    Capacity::UsagesByName usages;
+    for (const pb::NodeStatus& node : nodes_) usages[node.name()] = &node;
+    return capacity_.FindUndersizedDisks(usages, {.item_count = 500'000});
+  };
+  StoreRows(1'400'000);
+  EXPECT_THAT(find_undersized_disks(800), IsEmpty());
+  EXPECT_THAT([&] { capacity_.RequireHeadroom({.item_count = 500'000}); }, testing::Throws<Error>());
+  EXPECT_THAT(find_undersized_disks(700), ElementsAre("node-3"));
 }
 
 TEST_F(CapacityTest, SmallestMemoryLimitDecides) {
@@ -264,10 +319,10 @@ TEST_F(CapacityTest, ItemsThatWouldSpillAreChargedToTheFullestDisk) {
   CreateRegionsOfTwoNodes();
   nodes_[3].set_disk_bytes(80 * kMegabyte);
   RecordAndDescribe();
-  EXPECT_LT(capacity_.GetGroupUtilization(100'000), 1);
+  EXPECT_LT(capacity_.GetGroupUtilization({.item_count = 100'000}), 1);
   nodes_[3].set_resident_bytes(800 * kMegabyte);
   RecordAndDescribe();
-  EXPECT_GT(capacity_.GetGroupUtilization(100'000), 1);
+  EXPECT_GT(capacity_.GetGroupUtilization({.item_count = 100'000}), 1);
 }
 
 TEST_F(CapacityTest, DrainCountsEarlierDrainsAndIsNeverRefusedForANodeThatIsLeavingOrDown) {
@@ -345,14 +400,16 @@ TEST_P(FullSizeCapacityTest, PlanMayHaveAsManyCopiesAsFit) {
 }
 
 // Returns the disk capacity that the rows take on nodes of 4 GiB, with 2.1 copies of a ball.
-double EstimateDiskCapacity(uint64_t user_count, uint64_t item_count, uint32_t node_count) {
+double EstimateDiskCapacity(uint64_t user_count, uint64_t item_count, uint32_t node_count,
+                            bool counts_backup_items = false) {
   pb::Head head;
   head.mutable_totals()->set_user_count(user_count);
   head.mutable_totals()->set_item_count(item_count);
   head.mutable_totals()->set_ball_copy_count(node_count == 1 ? user_count : 2.1 * user_count);
   const uint32_t survivor_count = node_count - (node_count > 2);
-  return EstimatePeakDiskBytes(EstimateRowBytes({}, head),
-                               survivor_count * ComputeRowMemoryLimit(4 * kGibibyte), survivor_count,
+  RowBytes rows = EstimateRowBytes({}, head);
+  if (counts_backup_items) AddBackupItemBytes({}, head.totals(), rows);
+  return EstimatePeakDiskBytes(rows, survivor_count * ComputeRowMemoryLimit(4 * kGibibyte), survivor_count,
                                std::min(node_count, 3U));
 }
 
@@ -360,6 +417,11 @@ TEST(DiskModelTest, UserWithItsItemsTakesAtMost28KilobytesFrom32Nodes) {
   for (const uint32_t node_count : {32, 38, 384, 450}) {
     const uint64_t user_count = uint64_t{300'000'000} * std::min(node_count, 384U) / 384;
     EXPECT_LE(EstimateDiskCapacity(user_count, user_count * 20 / 3, node_count) / user_count, 28e3)
+        << node_count;
+    EXPECT_LE(
+        EstimateDiskCapacity(user_count, user_count * 20 / 3, node_count, /*counts_backup_items=*/true) /
+            user_count,
+        30e3)
         << node_count;
   }
 }
@@ -370,6 +432,7 @@ TEST(DiskModelTest, OneNodeNeedsAtMost16GigabytesForAMillionUsersAndItems) {
 
 // `cluster up` divides 95% of the free space, and of a machine's 32 GiB, among its nodes.
 TEST_F(CapacityTest, LocalClustersOfTheDocumentationFitInto70Gigabytes) {
+  state_.head.set_format_version(kClusterVersion8);
   CreateCluster(4, 0.95 * 0.9 * 8 * kGibibyte, 0.95 * 70e9 / 4);
   StoreRows(8'000'000, 1'200'000, 2);
   EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());

@@ -1,5 +1,6 @@
 #include "coordinator/log/log_range.h"
 
+#include "coordinator/models/label_model.h"
 #include "engine/rows/row_loads.h"
 
 namespace snapknn::coordinator {
@@ -65,8 +66,8 @@ LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, 
                         uint64_t end_position) {
   const size_t node_count = state.topology->GetLiveNodes().size();
   const pb::SnapshotRecord& totals = state.head.totals();
-  const double mean_label_bytes = 1.0 * totals.label_bytes() / std::max<uint64_t>(totals.item_count(), 1);
-  const engine::RowLoads loads = engine::EstimateRowLoads(config.space, *state.topology, mean_label_bytes);
+  const double stored_label_bytes = 1.0 * totals.label_bytes() / std::max<uint64_t>(totals.item_count(), 1);
+  const engine::RowLoads loads = engine::EstimateRowLoads(config.space, *state.topology, stored_label_bytes);
   const pb::RecordProgress& progress = state.head.record_progress();
   LogRange range;
   uint64_t byte_count = 0;
@@ -82,8 +83,12 @@ LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, 
     for (int index = std::exchange(first_entry, 0); index < row->second.entries_size(); ++index) {
       const pb::LogEntry& entry = row->second.entries(index);
       const uint64_t first_row = range.entries.empty() ? progress.row_count() : 0;
-      const double load =
-          EstimateLoad(entry, config.space, loads) - EstimateSpreadLoad(entry, received_shard_count, loads);
+      // The updated items may be those with the most labels.
+      const double excess_label_bytes =
+          std::max(0.0, ComputeMaxKeptLabelBytes(state.head, entry.updated_item_count()) -
+                            entry.updated_item_count() * stored_label_bytes);
+      const double load = excess_label_bytes + EstimateLoad(entry, config.space, loads) -
+                          EstimateSpreadLoad(entry, received_shard_count, loads);
       const pb::SegmentLocation location = state.segments.LocateSegment(entry.segment());
       double& holder_bytes = scattered_bytes[location.nodes().empty() ? rpc::kNoNode : location.nodes(0)];
       holder_bytes += entry.item_count() * loads.item;
@@ -93,7 +98,8 @@ LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, 
       if (!fits || first_row > 0) {
         range.slice.emplace().set_first_row(first_row);
         range.slice->set_max_bytes(free_bytes);
-        range.slice->set_mean_label_bytes(mean_label_bytes);
+        range.slice->set_mean_label_bytes(
+            stored_label_bytes + excess_label_bytes / std::max<uint64_t>(entry.updated_item_count(), 1));
         return range;
       }
       free_bytes -= load;

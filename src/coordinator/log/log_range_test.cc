@@ -35,6 +35,7 @@ class LogRangeTest : public testing::Test {
     for (uint32_t index = 0; index < 30; ++index) {
       pb::LogEntry& entry = *state_.log.rows[1].add_entries();
       entry.set_item_count(item_count);
+      entry.set_updated_item_count(updated_item_count_);
       entry.set_max_shard_item_count(max_shard_item_count);
       entry.mutable_segment()->mutable_id()->set_nonce(++segment_count_);
       state_.segments.AddReference(entry.segment());
@@ -47,6 +48,7 @@ class LogRangeTest : public testing::Test {
   Tuning tuning_;
   ClusterState state_;
   uint64_t segment_count_ = 0;
+  uint64_t updated_item_count_ = 0;
 };
 
 TEST_F(LogRangeTest, ItemsOfALoadMayAllReachOneNode) {
@@ -76,6 +78,15 @@ TEST_F(LogRangeTest, MoveDuringALoadAddsOnlyTheShardsOfTheNextOwner) {
 TEST_F(LogRangeTest, ItemsMayBringTheirStoredLabels) {
   state_.head.mutable_totals()->set_item_count(100);
   state_.head.mutable_totals()->set_label_bytes(1'000'000);
+  EXPECT_EQ(ChooseRange(kEntryItemCount, 0, kNodeCount).slice.value().mean_label_bytes(), 10'000);
+}
+
+TEST_F(LogRangeTest, UpdatedItemsMayBeThoseWithTheLargestLabels) {
+  state_.head.mutable_totals()->set_item_count(100'000'000);
+  state_.head.mutable_totals()->set_label_bytes(100'000'000);
+  state_.head.set_max_label_bytes(10'000);
+  EXPECT_FALSE(ChooseRange(kEntryItemCount, 0, kNodeCount).slice);
+  updated_item_count_ = kEntryItemCount;
   EXPECT_EQ(ChooseRange(kEntryItemCount, 0, kNodeCount).slice.value().mean_label_bytes(), 10'000);
 }
 

@@ -18,6 +18,8 @@ void CountRows(pb::LogEntry& entry, const pb::WriteSummary& write) {
   entry.set_user_count(entry.user_count() + write.user_count());
   entry.set_exclusion_count(entry.exclusion_count() + write.exclusion_count());
   entry.set_label_bytes(entry.label_bytes() + write.label_bytes() + write.filter_bytes());
+  entry.set_updated_item_count(entry.updated_item_count() + write.updated_item_count());
+  entry.set_unfiltered_user_count(entry.unfiltered_user_count() + write.unfiltered_user_count());
 }
 
 // Returns the entry that the batch adds to the backlog if all of its writes are accepted.
@@ -69,10 +71,6 @@ double Sequencer::GetBacklogUtilization() const {
                    capacity_.GetLogUtilization(backlog_)});
 }
 
-bool Sequencer::AdmitsItems(const Backlog& backlog) const {
-  return capacity_.GetGroupUtilization(backlog.item_count + capacity_.CountUnreportedItems()) < 1;
-}
-
 void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {
   const pb::SnapshotRecord& published = state_.GetPublishedSnapshot().record();
   const pb::SnapshotRecord& processed = state_.head.totals();
@@ -108,7 +106,8 @@ Task<pb::CommitBatchReply> Sequencer::SequenceBatch(pb::CommitBatchRequest reque
   const bool has_items = SummarizeBatch(request).item_count() > 0;
   co_await term_.GetChangeSignal().WaitUntil(
       [&] {
-        return (GetBacklogUtilization() < 1 && (!has_items || AdmitsItems(backlog_))) || term_.IsStopped();
+        return (GetBacklogUtilization() < 1 && (!has_items || capacity_.HasGroupHeadroom(backlog_))) ||
+               term_.IsStopped();
       },
       term_.GetConfig().failure_timeout / 2);
   if (GetBacklogUtilization() >= 1 && !term_.IsStopped()) {
@@ -179,7 +178,7 @@ pb::CommitBatchReply Sequencer::AppendBatch(OpenRecord& open, const PendingBatch
   *entry.mutable_segment() = open.transaction.AdoptSegment(request.stored());
   entry.set_first_position(head.last_position() + 1);
   entry.set_request_count(request.writes_size());
-  open.admits_items = AdmitsItems(open.backlog);
+  open.admits_items = capacity_.HasGroupHeadroom(open.backlog);
   open.backlog.CountEntry(SummarizeBatch(request), 1);
   for (int index = 0; index < request.writes_size(); ++index) {
     const uint64_t position = entry.first_position() + index;

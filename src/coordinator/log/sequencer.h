@@ -42,7 +42,7 @@ class Sequencer {
   Duration GetLastWriteTime() const { return last_write_time_; }
   void RemoveFromBacklog(const pb::LogEntry& entry) {
     backlog_.CountEntry(entry, -1);
-    capacity_.RecordAppliedItems(entry.item_count());
+    capacity_.RecordAppliedEntry(entry);
     pacer_.RecordBacklogChange();
   }
 
@@ -58,15 +58,14 @@ class Sequencer {
   struct OpenRecord {
     Transaction& transaction;
     Backlog backlog;
-    bool admits_items = true;  // AdmitsItems for the backlog before the current batch.
+    // Capacity::HasGroupHeadroom before the current batch, so that a batch of any size is admitted
+    // eventually.
+    bool admits_items = true;
     pb::LogRecord record = {};
     TokenSet tokens = {};
     SourceOffsets::Updates offsets = {};
   };
 
-  // Returns whether one group has room for all items whose memory no node has reported. The next batch does
-  // not count, so that a batch of any size is admitted eventually.
-  bool AdmitsItems(const Backlog& backlog) const;
   Task<pb::CommitBatchReply> SequenceBatch(pb::CommitBatchRequest request);
   void AppendBatches(Transaction& transaction);
   pb::CommitBatchReply AppendBatch(OpenRecord& open, const PendingBatch& batch);

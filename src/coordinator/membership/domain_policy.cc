@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "coordinator/models/disk_sizes.h"
+#include "protocol/release.h"
 
 namespace snapknn::coordinator {
 
@@ -100,8 +101,9 @@ bool DomainPolicy::ChooseSeparation(const pb::Placement& placement, const Report
       *std::ranges::max_element(node_counts, {}, [](const auto& entry) { return entry.second; });
   // Each node outside that domain holds this share of all backups, beyond an even share.
   const double added_share = (largest_count / (nodes.size() - largest_count) - 1) / nodes.size();
-  const RowBytes backups =
-      EstimateBackupBytes(config_, state_.head.totals().user_count() + backlog_.user_count);
+  RowBytes backups = EstimateBackupBytes(config_, state_.head.totals().user_count() + backlog_.user_count);
+  if (state_.head.format_version() >= kClusterVersion8)
+    AddBackupItemBytes(config_, state_.head.totals(), backups);
   // A tenth of the memory costs no capacity. The lower value keeps the shards from moving back and forth.
   const double max_limit_share = separates_all_copies_ ? 0.1 : 0.05;
   return std::ranges::all_of(nodes, [&, domain = largest_domain](int node) {

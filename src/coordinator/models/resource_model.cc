@@ -9,7 +9,16 @@
 namespace snapknn::coordinator {
 namespace {
 
-constexpr double kUserBytes = 330;  // A user's fields on the primary and the backup.
+constexpr double kUserBytes = 330;     // A user's fields on the primary and the backup.
+constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
+
+// Returns the memory of the filter and the table entries that a further copy of a ball has beside its code.
+double EstimateCategoryCopyBytes(const pb::SnapshotRecord& totals) {
+  constexpr double kFixedBytes = 96;
+  constexpr double kMemoryPerEncodedByte = 2;
+  return kFixedBytes +
+         kMemoryPerEncodedByte * totals.filter_bytes() / std::max<uint64_t>(totals.user_count(), 1);
+}
 
 }  // namespace
 
@@ -18,7 +27,6 @@ RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head,
                           std::optional<engine::ListBudgets> budgets) {
   // Two ID tables, and the bitmaps of 256 snapshots (journal/design/change-record-bitmaps.md).
   constexpr double kChangeRecordBytes = 96;
-  constexpr double kShardRowBytes = 40;  // An item's ID, expire time and hash table entry.
   const pb::SnapshotRecord& totals = head.totals();
   const double dimension = config.space.dimension;
   // A removed item keeps its rows for as long as the newest snapshot contains it.
@@ -30,15 +38,17 @@ RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head,
   const double pointer_count =
       (totals.label_bytes() > 0 ? 2 * item_count : 0) +
       (totals.filter_bytes() > 0 ? 2 * totals.user_count() + totals.ball_copy_count() : 0);
+  const double ball_count = totals.ball_copy_count() + head.future_category_copy_count();
   const engine::ListGrowth list_growth =
       engine::ComputeMaxListGrowth(config, budgets.value_or(engine::GetMinListBudgets(config)));
   return {
       .required_memory = item_count * kShardRowBytes +
-                         (item_count + totals.ball_copy_count()) * partition::GetIndexRowBytes(config.space) +
+                         (item_count + ball_count) * partition::GetIndexRowBytes(config.space) +
                          totals.user_count() * kUserBytes + EstimateEntryMemoryBytes(entry_count) +
-                         totals.label_memory_bytes() + pointer_count * sizeof(void*),
+                         totals.label_memory_bytes() + pointer_count * sizeof(void*) +
+                         head.future_category_copy_count() * EstimateCategoryCopyBytes(totals),
       .spillable_memory = 2 * (checkpoint_bytes - totals.label_bytes() - totals.filter_bytes()) +
-                          totals.ball_copy_count() * sizeof(float) * dimension,
+                          ball_count * sizeof(float) * dimension,
       .checkpoints = checkpoint_bytes,
       .lists = engine::EstimateListBytes(config, head),
       .compacted_growth = totals.user_count() * list_growth.compacted_bytes,
@@ -46,6 +56,13 @@ RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head,
       .round_growth = totals.user_count() * list_growth.round_bytes + totals.item_count() * sizeof(uint64_t),
       .spillable_growth = 2 * totals.user_count() * list_growth.spillable_bytes,
       .change_records = totals.user_count() * kChangeRecordBytes};
+}
+
+void AddBackupItemBytes(const ClusterConfig& config, const pb::SnapshotRecord& totals, RowBytes& rows) {
+  const double item_count = totals.item_count() + totals.removed_item_count();
+  rows.required_memory += item_count * (kShardRowBytes + (totals.label_bytes() > 0 ? sizeof(void*) : 0));
+  // EstimateRowBytes already has two copies of the exclusions.
+  rows.spillable_memory += totals.item_count() * sizeof(float) * config.space.dimension;
 }
 
 RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count) {

@@ -40,7 +40,9 @@ struct RowBytes {
 // Without `budgets`, the lists have the smallest ones.
 RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head,
                           std::optional<engine::ListBudgets> budgets = std::nullopt);
-// Returns the part of those sizes that the backups of the shards take.
+// Adds the copies of the items and exclusions that the shards' backups hold from cluster version 8.
+void AddBackupItemBytes(const ClusterConfig& config, const pb::SnapshotRecord& totals, RowBytes& rows);
+// Returns the part of EstimateRowBytes that the backups of the shards take.
 RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count);
 // Returns the required memory of one copy of each of `shard_count` shards, apart from their rows.
 double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "coordinator/models/label_model.h"
 #include "coordinator/rounds/list_verification.h"
 #include "coordinator/state/change_log.h"
 #include "partition/planner.h"
@@ -341,6 +342,7 @@ Task<> RoundRunner::CommitRound(Round& round) {
     *head.mutable_record_progress() = round.log.record_progress;
     head.set_pending_search_count(round.counters.pending_search_count());
     head.set_list_entry_count(round.counters.list_entry_count());
+    SetLabelBounds(head, round.counters);
     *head.mutable_list_verification() = round.list_verification;
     AddRecord(*head.mutable_totals(), round.counters.record());
     CopyGauges(*head.mutable_totals(), round.counters.record());

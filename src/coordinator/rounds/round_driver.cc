@@ -81,8 +81,8 @@ bool RoundDriver::IsSnapshotDue() const {
 
 Duration RoundDriver::GetRoundDueTime() const {
   constexpr Duration kDrainDelay = 1s;
-  const double backlog_share = std::max(sequencer_.GetBacklogUtilization(),
-                                        capacity_.GetGroupUtilization(sequencer_.GetBacklog().item_count));
+  const double backlog_share =
+      std::max(sequencer_.GetBacklogUtilization(), capacity_.GetGroupUtilization(sequencer_.GetBacklog()));
   if (state_.FindPendingSnapshot() != nullptr || backlog_share >= 0.25) return term_.GetTime();
   const Duration paced_time = sequencer_.GetPacer().GetRoundTime();
   if (sequencer_.GetBacklog().entry_count == 0) return paced_time;

@@ -46,10 +46,10 @@ Task<bool> CompactionScheduler::RunNextJob() {
   co_return true;
 }
 
-GcHold CompactionScheduler::StartJob() {
+GcHold CompactionScheduler::StartJob(double planned_bytes) {
   SNAPKNN_CHECK(!IsJobRunning());
   GcHold hold = term_.GetGcHolds().HoldGeneration(state_.head.gc_generation());
-  job_hold_ = hold;
+  gate_.RecordJob(hold, planned_bytes);
   return hold;
 }
 
@@ -147,6 +147,12 @@ double CompactionScheduler::EstimateLiveBytes() const {
   return engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) + capacity_.EstimateExtraListBytes();
 }
 
+double CompactionScheduler::EstimateCompactedShardBytes() const {
+  return (EstimateCompactedBytes(term_.GetConfig(), state_, state_.head.retained_round()) +
+          capacity_.EstimateExtraListBytes()) /
+         state_.topology->GetShardCount();
+}
+
 // Checkpoints are cheaper and start earlier, but they free nothing before two further snapshots.
 bool CompactionScheduler::IsEarlyCompactionDue() const {
   // The rounds can add this fraction of the stored deltas while a batch runs.
@@ -156,9 +162,8 @@ bool CompactionScheduler::IsEarlyCompactionDue() const {
       capacity_.DoRowsExceedDisks({})) {
     return false;
   }
-  // The nodes have yet to delete what the last batch has replaced. That space would look missing, and each
-  // further batch would take more of the rounds' room.
-  if (capacity_.HasUndeletedSegments()) return false;
+  // A further batch would take the rounds' room before the nodes have deleted what the last one has replaced.
+  if (capacity_.IsDeletionPending()) return false;
   const double live_bytes = EstimateLiveBytes();
   const double batch_bytes = GetCompactionStepFraction(state_.topology->GetLiveNodes().size()) * live_bytes;
   // The rounds of one snapshot follow each other at once, and can take the lists to their budget.
@@ -169,11 +174,11 @@ bool CompactionScheduler::IsEarlyCompactionDue() const {
     const double garbage_bytes =
         std::max(0.0, state_.GetShardSegmentBytes() -
                           SumPendingCheckpointBytes(state_, state_.head.retained_round()) - live_bytes);
-    return !gate_.HasRoom(std::min(batch_bytes + list_growth, 2 * garbage_bytes) +
-                          kDeltaGrowthFraction * garbage_bytes);
+    return !gate_.HasMargin(std::min(batch_bytes + list_growth, 2 * garbage_bytes) +
+                            kDeltaGrowthFraction * garbage_bytes);
   }
   const double delta_bytes = state_.rounds.segment_bytes + state_.delta_runs.segment_bytes;
-  return !gate_.HasRoom(batch_bytes + kDeltaGrowthFraction * delta_bytes + list_growth);
+  return !gate_.HasMargin(batch_bytes + kDeltaGrowthFraction * delta_bytes + list_growth);
 }
 
 Task<> CompactionScheduler::CompactEarly() {
@@ -198,7 +203,8 @@ Task<> CompactionScheduler::PackDeltas() {
   if (capacity_.AreDisksFull() || capacity_.IsCompactionDue()) co_return;
   std::vector<uint32_t> shards = ChooseDeltaRunShards(state_, term_.GetTuning());
   if (shards.empty()) co_return;
-  const GcHold hold = StartJob();
+  // No compaction is due, so the disks have ample room for delta runs.
+  const GcHold hold = StartJob(0);
   const std::optional<Error> error = co_await CatchError(rewriter_.WriteDeltaRuns(std::move(shards)));
   if (error && !term_.IsStopped()) spdlog::warn("cannot pack old deltas yet: {}", error->what());
   may_have_due_runs_ |= !error;
@@ -244,7 +250,8 @@ CompactionScheduler::CheckpointJob CompactionScheduler::ReserveCheckpoints(bool 
   has_deferred_checkpoints_ = IsJobRunning();
   if (has_deferred_checkpoints_) return {};
   checkpoint_credit_ -= static_cast<double>(shards.size());
-  return {std::move(shards), StartJob()};
+  GcHold hold = StartJob(shards.size() * EstimateLiveBytes() / state_.topology->GetShardCount());
+  return {std::move(shards), std::move(hold)};
 }
 
 Task<> CompactionScheduler::StoreCheckpoints(CheckpointJob job) {
@@ -255,7 +262,7 @@ Task<> CompactionScheduler::StoreCheckpoints(CheckpointJob job) {
   }
   // Delta runs go next, even if this job has deferred further checkpoints.
   has_deferred_checkpoints_ = false;
-  job_hold_.reset();
+  gate_.RecordJob(nullptr, 0);
   term_.GetChangeSignal().NotifyAll();
 }
 
@@ -268,9 +275,7 @@ std::vector<uint32_t> CompactionScheduler::PlanBatch(std::vector<uint32_t> candi
       std::ceil(GetCompactionStepFraction(state_.topology->GetLiveNodes().size()) * shard_count);
   return PlanCompactions(state_, std::move(candidates),
                          {.last_round = std::max(last_round, base_round),
-                          .shard_bytes = (EstimateCompactedBytes(term_.GetConfig(), state_, base_round) +
-                                          capacity_.EstimateExtraListBytes()) /
-                                         shard_count,
+                          .shard_bytes = EstimateCompactedShardBytes(),
                           .free_bytes = free_bytes,
                           .max_shard_count = std::min(max_count, step_count)});
 }
@@ -289,7 +294,7 @@ std::vector<uint32_t> CompactionScheduler::PlanReclamation(double free_bytes) co
 }
 
 Task<> CompactionScheduler::CompactShards(std::vector<uint32_t> shards, uint64_t last_round) {
-  const GcHold hold = StartJob();
+  const GcHold hold = StartJob(shards.size() * EstimateCompactedShardBytes());
   const std::optional<Error> error =
       co_await CatchError(rewriter_.CompactShards(std::move(shards), last_round));
   co_await CommitDeletions(std::bind_front(&RetentionPolicy::TrimDeltas, &retention_));

@@ -51,8 +51,8 @@ class CompactionScheduler {
   void DescribeErasureDelay(pb::ClusterStatus& status) const;
 
  private:
-  [[nodiscard]] GcHold StartJob();
-  bool IsJobRunning() const { return !job_hold_.expired(); }
+  [[nodiscard]] GcHold StartJob(double planned_bytes);
+  bool IsJobRunning() const { return gate_.IsJobRunning(); }
   // Returns false if no job can start.
   Task<bool> RunNextJob();
 
@@ -62,6 +62,7 @@ class CompactionScheduler {
   Task<> ReclaimSpaceForRound();
   Task<> ContinueErasure();
   double EstimateLiveBytes() const;
+  double EstimateCompactedShardBytes() const;
   bool IsEarlyCompactionDue() const;
   Task<> CompactEarly();
   Task<> PackDeltas();
@@ -88,7 +89,6 @@ class CompactionScheduler {
   BackgroundWork& work_;
   HistoryRewriter rewriter_;
 
-  GcHold::weak_type job_hold_;
   double checkpoint_credit_ = 0;  // In shards.
   // Another job ran at the last commit. No delta run starts before the next one, or checkpoints could starve.
   bool has_deferred_checkpoints_ = false;

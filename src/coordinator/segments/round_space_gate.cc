@@ -15,10 +15,17 @@ double RoundSpaceGate::GetAvailableBytes() const {
   return capacity_.GetFreeSegmentBytesAfterGc() + GetPendingCheckpointBytes();
 }
 
-bool RoundSpaceGate::HasRoom(uint64_t additional_bytes) const {
+bool RoundSpaceGate::HasMargin(uint64_t additional_bytes) const {
   Backlog backlog = backlog_;
   backlog.byte_count += additional_bytes;
-  return capacity_.HasDiskSpaceForRound(backlog);
+  return capacity_.HasUnusedSpaceForRound(backlog);
+}
+
+bool RoundSpaceGate::HasRoom() const {
+  if (!IsJobRunning()) return capacity_.HasDiskSpaceForRound(backlog_);
+  const double committed_bytes =
+      static_cast<double>(state_.checkpoints.segment_bytes) - job_.initial_checkpoint_bytes;
+  return capacity_.HasDiskSpaceForRound(backlog_, {job_.planned_bytes, std::max(0.0, committed_bytes)});
 }
 
 bool RoundSpaceGate::TryAdmitRound() {

@@ -17,8 +17,15 @@ class RoundSpaceGate {
   // waits for a pass of compactions, until it has room or EndPass is called.
   bool TryAdmitRound();
   bool IsRoundWaiting() const { return is_round_waiting_; }
-  // Returns whether the next round has room even if it writes `additional_bytes` more per copy.
-  bool HasRoom(uint64_t additional_bytes = 0) const;
+  bool HasRoom() const;
+  // Returns whether the next round has room without any deletion, even if it writes `additional_bytes` more
+  // per copy.
+  bool HasMargin(uint64_t additional_bytes) const;
+  // Records a job that writes `planned_bytes` per copy, and that runs for as long as `hold` exists.
+  void RecordJob(const GcHold& hold, double planned_bytes) {
+    job_ = {hold, planned_bytes, state_.checkpoints.segment_bytes};
+  }
+  bool IsJobRunning() const { return !job_.hold.expired(); }
   // Call this when the round has room, nothing more can be freed, or a compaction has failed.
   void EndPass(bool has_failed);
   // Returns how many users each node may search in the next round. Without room for the largest round, the
@@ -26,6 +33,12 @@ class RoundSpaceGate {
   uint64_t GetSearchLimit() const;
 
  private:
+  struct Job {
+    GcHold::weak_type hold;
+    double planned_bytes = 0;
+    uint64_t initial_checkpoint_bytes = 0;
+  };
+
   bool IsPassNeeded();
   double GetPendingCheckpointBytes() const;
   // Returns the free space by the metadata, including that of pending checkpoints. The nodes' reports would
@@ -36,6 +49,7 @@ class RoundSpaceGate {
   const ClusterState& state_;
   const Backlog& backlog_;
   Capacity& capacity_;
+  Job job_;
   bool is_round_waiting_ = false;
   std::optional<uint64_t> started_round_;  // The number of the last round since the last pass.
   // GetAvailableBytes after a pass that has not made enough room, or any higher value since. Only a cluster

@@ -115,6 +115,7 @@ std::vector<row_store::RowId> ItemShard::ApplyChanges(const ItemChanges& changes
     const index::TagView labels = changes.inserted.GetTag(index);
     labels_.SetTag(rows[index], labels);
     label_bytes_ += labels.GetBytes().size();
+    max_label_bytes_ = std::max<uint64_t>(max_label_bytes_, labels.GetBytes().size());
     items_[rows[index]] = {
         id,
         state.expire_time_ms,

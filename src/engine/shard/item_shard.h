@@ -42,6 +42,8 @@ class ItemShard {
   size_t GetRowLimit() const { return items_.GetSize(); }
   // Returns the size of the encoded labels of the live items.
   uint64_t GetLabelBytes() const { return label_bytes_; }
+  // Returns the size of the largest encoded label set that an item has had.
+  uint64_t GetMaxLabelBytes() const { return max_label_bytes_; }
   // Includes the removed items that still have rows.
   uint64_t GetHeldLabelBytes() const { return labels_.GetEncodedBytes(); }
   size_t GetHotCount() const { return hot_count_; }
@@ -97,6 +99,7 @@ class ItemShard {
   size_t item_count_ = 0;
   size_t hot_count_ = 0;
   uint64_t label_bytes_ = 0;
+  uint64_t max_label_bytes_ = 0;
 };
 
 }  // namespace snapknn::engine

@@ -31,6 +31,15 @@ UserShard::UserShard(row_store::RowCache& cache, uint32_t dimension, uint32_t k,
       lists_(cache, &has_lost_rows_),
       oldest_round_(oldest_round) {}
 
+void UserShard::SetCategoryPrefix(const std::string& prefix) {
+  if (prefix == filter_gauges_.category_prefix) return;
+  filter_gauges_ = {.category_prefix = prefix};
+  for (Slot slot = 0; slot < users_.size(); ++slot) {
+    CountIterationAndYield();
+    filter_gauges_.ReplaceFilter({}, GetFilter(slot));
+  }
+}
+
 void UserShard::SetIsPrimary(bool is_primary) {
   is_primary_ = is_primary;
   UpdateListPriority();
@@ -163,7 +172,7 @@ void UserShard::SetVersion(Slot slot, const UserVersion& version) {
   if (version.state == UserState::kPending) pending_slots_.AddSlot(slot);
   if (version.state == UserState::kAbsent) absent_slots_.push_back(slot);
   entry_count_ += version.list_size - user.list_size;
-  filter_bytes_ += filters_.GetTag(version.vector_row).GetBytes().size() - GetFilter(slot).GetBytes().size();
+  filter_gauges_.ReplaceFilter(GetFilter(slot), filters_.GetTag(version.vector_row));
   user = version;
 }
 

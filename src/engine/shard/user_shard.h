@@ -13,6 +13,7 @@
 #include "base/scheduling.h"
 #include "engine/rows/buffer_store.h"
 #include "engine/rows/slot_set.h"
+#include "engine/shard/filter_gauges.h"
 #include "engine/shard/list_patch.h"
 #include "engine/shard/reverse_table.h"
 #include "engine/shard/undo_log.h"
@@ -120,8 +121,9 @@ class UserShard {
   index::TagView GetFilter(Slot slot) const { return filters_.GetTag(users_[slot].vector_row); }
   index::TagView GetFilter(Slot slot, uint64_t round) const;
   index::TagView GetFilter(const UserView& user) const { return filters_.GetTag(user.vector_row); }
-  // Returns the size of the encoded filters of the present users.
-  uint64_t GetFilterBytes() const { return filter_bytes_; }
+  const FilterGauges& GetFilterGauges() const { return filter_gauges_; }
+  // Sets IndexTuning::category_prefix for those gauges. It visits all users if the prefix changes.
+  void SetCategoryPrefix(const std::string& prefix);
   // Includes the older versions.
   uint64_t GetHeldFilterBytes() const { return filters_.GetEncodedBytes(); }
   // The user must be kReady. This reads no row.
@@ -249,7 +251,7 @@ class UserShard {
   size_t metered_delta_bytes_ = 0;
   uint32_t entry_budget_ = 0;
   size_t entry_count_ = 0;
-  uint64_t filter_bytes_ = 0;
+  FilterGauges filter_gauges_;
   std::array<size_t, 3> state_counts_{};
   SlotSet pending_slots_;
   SlotSet edited_slots_;            // This set includes every user that FindChangedUsers must return.

@@ -399,12 +399,21 @@ uint64_t GroupMember::CountBallsAfter(const PartitionChanges& changes) const {
   return ball_count;
 }
 
-uint64_t GroupMember::GetLabelBytes() const {
-  uint64_t byte_count = hot_items_.GetLabelPostings().GetBytes();
+uint64_t GroupMember::CountCategoryCopies() const {
+  uint64_t copy_count = 0;
   for (const auto& [key, region] : regions_) {
     for (const PartitionIndexes& indexes : region.GetIndexes())
-      byte_count += indexes.GetItems().GetLabelBytes() +
-                    indexes.GetBalls().GetExtraCopyCount() * partition::GetIndexRowBytes(space_);
+      copy_count += indexes.GetBalls().GetExtraCopyCount();
+  }
+  return copy_count;
+}
+
+uint64_t GroupMember::GetLabelBytes() const {
+  uint64_t byte_count =
+      hot_items_.GetLabelPostings().GetBytes() + CountCategoryCopies() * partition::GetIndexRowBytes(space_);
+  for (const auto& [key, region] : regions_) {
+    for (const PartitionIndexes& indexes : region.GetIndexes())
+      byte_count += indexes.GetItems().GetLabelBytes();
   }
   return byte_count;
 }

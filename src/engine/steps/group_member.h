@@ -62,6 +62,8 @@ class GroupMember {
   uint64_t EstimateOwnedItems() const;
   // Returns the memory of the labels' postings, and of the further copies of balls in categories.
   uint64_t GetLabelBytes() const;
+  // Returns the number of those copies.
+  uint64_t CountCategoryCopies() const;
 
   void CommitRound(PartitionChanges changes, bool publishes, ParallelRunner& runner);
   void AbortRound();

@@ -107,6 +107,7 @@ void NodeRound::ResolveChanges(StepContext& context, const pb::StepRequest::Reso
   for (auto& [index, shard] : shards_) {
     shard.users->BeginRound(id_.number(), published_round_, delta_bytes, context.buffers);
     shard.users->SetEntryBudget(context.policy.entry_budget);
+    shard.users->SetCategoryPrefix(tuning_.index.category_prefix);
   }
   ends_at_cutoff_ = request.has_cutoff_time_ms();
   std::optional<HotItemTest> hot_item_test;
@@ -201,6 +202,7 @@ void NodeRound::PrepareRound(StepContext& context) {
   context.reply.mutable_counters()->mutable_record()->set_ball_copy_count(ball_count);
   context.reply.mutable_counters()->mutable_record()->set_label_memory_bytes(index::Tag::GetTotalBytes() +
                                                                              member_.GetLabelBytes());
+  context.reply.mutable_counters()->set_indexed_category_copy_count(member_.CountCategoryCopies());
   context.reply.set_partition_row_count(ball_count + member_.EstimateOwnedItems());
 }
 

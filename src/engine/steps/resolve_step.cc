@@ -311,7 +311,11 @@ void CountChanges(StepContext& context, const Shard& shard, const ShardChanges& 
   uint64_t removed_hot_count = 0;
   uint64_t removed_published_count = 0;
   uint64_t new_label_bytes = 0;
-  for (const index::Tag& labels : changes.items.inserted.tags) new_label_bytes += labels.GetBytes().size();
+  uint64_t max_label_bytes = items.GetMaxLabelBytes();
+  for (const index::Tag& labels : changes.items.inserted.tags) {
+    new_label_bytes += labels.GetBytes().size();
+    max_label_bytes = std::max<uint64_t>(max_label_bytes, labels.GetBytes().size());
+  }
   uint64_t label_bytes = items.GetLabelBytes() + new_label_bytes;
   for (const uint64_t id : changes.items.removed_ids) {
     const row_store::RowId row = *items.FindLiveRow(id);
@@ -333,12 +337,16 @@ void CountChanges(StepContext& context, const Shard& shard, const ShardChanges& 
   record.set_hot_item_count(items.GetHotCount() - removed_hot_count);
   record.set_exclusion_count(shard.exclusions->GetExclusionCount());
   record.set_label_bytes(label_bytes);
-  record.set_filter_bytes(shard.users->GetFilterBytes());
+  const FilterGauges& filters = shard.users->GetFilterGauges();
+  record.set_filter_bytes(filters.byte_count);
   record.set_removed_item_count(removed_published_count);
   // Removing an unpublished item cancels an insertion of an earlier round.
   record.set_inserted_item_count(growth + removed_published_count);
   counters.set_held_label_bytes(items.GetHeldLabelBytes() + new_label_bytes +
                                 shard.users->GetHeldFilterBytes());
+  counters.set_max_label_bytes(max_label_bytes);
+  counters.set_max_filter_bytes(filters.max_bytes);
+  counters.set_category_copy_count(filters.category_copy_count);
   counters.set_new_item_count(changes.items.inserted.GetSize());
   counters.set_item_change_count(changes.items.inserted.GetSize() + changes.items.removed_ids.size());
   context.AddCounters(counters);

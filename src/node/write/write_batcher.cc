@@ -23,6 +23,9 @@ pb::WriteSummary CountRows(const pb::WriteRequest& request) {
       (request.item_ids().size() + request.updated_item_ids().size() + request.relabeled_item_ids().size()) /
       sizeof(uint64_t));
   summary.set_user_count(CountChangedUsers(request));
+  summary.set_updated_item_count(request.updated_item_ids().size() / sizeof(uint64_t));
+  summary.set_unfiltered_user_count(summary.user_count() -
+                                    request.filtered_user_ids().size() / sizeof(uint64_t));
   summary.set_label_bytes(request.item_labels().size() + request.relabeled_labels().size());
   summary.set_filter_bytes(request.user_filters().size());
   summary.set_exclusion_count(request.excluded_user_ids().size() / sizeof(uint64_t));

@@ -84,7 +84,8 @@ ClusterSize ComputeResources(const ClusterConfig& config, const TargetLoad& targ
   head.mutable_totals()->set_exclusion_count(target.consumer_count * config.exclusion_limit);
   head.mutable_totals()->set_ball_copy_count(
       std::llround(target.user_count * std::max(1.0, join.ball_copy_share * std::sqrt(machine_count))));
-  const coordinator::RowBytes rows = coordinator::EstimateRowBytes(config, head);
+  coordinator::RowBytes rows = coordinator::EstimateRowBytes(config, head);
+  coordinator::AddBackupItemBytes(config, head.totals(), rows);
   size.required_memory_bytes = rows.required_memory + machine_count * coordinator::kProcessBytes;
   size.resident_memory_bytes = size.required_memory_bytes + rows.spillable_memory;
   size.usable_memory_bytes = (machine_count - 1) * coordinator::ComputeRowMemoryLimit(machine.memory_bytes);

@@ -1,17 +1,19 @@
-"""The bound on the items that one group may receive before its nodes report them ignores their labels."""
+"""The bound on the items that one group may receive before its nodes report them counts their labels."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
+import redis
 
-from tests.known_issues.expected_failure import check_peak_memory, expect_failure
+from tests.support.client import call_with_retries
+from tests.support.write import Write
+from tests.tools.test_capacity import assert_peak_memory
 
 DIMENSION, NODE_COUNT, LIMIT_MB, BATCH_SIZE, LABEL_COUNT = 8, 24, 150, 2000, 250
 
 
 @pytest.mark.slow
-@expect_failure("the labels of a burst count as spread over all nodes", is_deterministic=False)
 def test_group_holds_an_admitted_burst_within_its_limit(start_limited_cluster):
     cluster, client = start_limited_cluster(LIMIT_MB, [], node_count=NODE_COUNT, dimension=DIMENSION, k=10)
     generator = np.random.default_rng(0)
@@ -22,12 +24,24 @@ def test_group_holds_an_admitted_burst_within_its_limit(start_limited_cluster):
     numbers = generator.integers(10**9, size=(NODE_COUNT, BATCH_SIZE, LABEL_COUNT))
 
     def write_batch(index):
+        """Returns False if the memory capacity refuses the batch."""
         labels = [[f"tag:{number}" for number in row] for row in numbers[index].tolist()]
         item_ids = 100_000 + index * BATCH_SIZE + np.arange(BATCH_SIZE)
-        client.upsert_items(item_ids, vectors[index], labels=labels)
+        write = Write(item_ids=item_ids, item_vectors=vectors[index], labels=labels)
+        connection = cluster.connect(index)
+
+        def try_insert():
+            try:
+                connection.send_write(write, f"burst-{index}")
+            except redis.ResponseError as error:
+                if "not enough memory" not in str(error):
+                    raise
+                return False
+            return True
+
+        return call_with_retries(try_insert)
 
     with ThreadPoolExecutor(NODE_COUNT) as executor:
-        list(executor.map(write_batch, range(NODE_COUNT)))
+        assert sum(executor.map(write_batch, range(NODE_COUNT))) >= 2
     client.take_snapshot()
-    for node in cluster.list_processes("node"):
-        check_peak_memory(node, LIMIT_MB)
+    assert_peak_memory(cluster, LIMIT_MB)

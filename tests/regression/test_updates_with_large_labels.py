@@ -1,14 +1,12 @@
-"""UPDATEITEMS stores an item's labels again, but is admitted by the mean size of all label sets."""
+"""UPDATEITEMS stores an item's labels again, so it is admitted by the size of the largest label set."""
 
 import numpy as np
 
-from tests.known_issues.expected_failure import check_promise, expect_failure
 from tests.support.write import Write
 
 DIMENSION, BATCH_SIZE, PLAIN_COUNT = 8, 200, 100_000
 
 
-@expect_failure("the labels of updated items count as the mean", is_deterministic=False)
 def test_admitted_updates_stay_within_the_disk_capacity(start_limited_cluster):
     cluster, client = start_limited_cluster(
         300, ["--disk-limit", "100MB"], node_count=4, dimension=DIMENSION, k=10
@@ -30,5 +28,6 @@ def test_admitted_updates_stay_within_the_disk_capacity(start_limited_cluster):
         commands += [update.build_command(), ["KNN.SNAPSHOT", "TIMEOUT", 20_000]]
     for command in commands:
         cluster.connect().execute_pipeline([command])
-        used_fraction = client.get_status()["disk_capacity_used"]
-        check_promise(used_fraction <= 1.05, f"disk_capacity_used is {used_fraction}")
+        assert client.get_status()["disk_capacity_used"] <= 1.05
+    update = Write(updated_item_ids=np.arange(BATCH_SIZE), updated_item_vectors=vectors[:BATCH_SIZE])
+    cluster.connect().send_write(update)
