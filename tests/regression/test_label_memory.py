@@ -1,5 +1,7 @@
 """Labels and filters are resident, so distinct ones count toward the memory capacity."""
 
+import time
+
 import numpy as np
 import pytest
 import redis
@@ -9,6 +11,7 @@ from tests.support.client import call_with_retries
 from tests.support.write import Write
 
 DIMENSION, BATCH_SIZE, MAX_ROW_COUNT = 4, 200, 24_000
+REPORT_DELAY_S = 6.5
 
 
 def create_labels(number):
@@ -67,6 +70,10 @@ def test_distinct_labels_are_refused_at_the_capacity_until_they_are_removed(star
         Write(expired_item_ids=ids) if kind == "item" else Write(deleted_user_ids=ids)
     )
     client.take_snapshot()
+    if kind == "user":
+        client.take_snapshot()  # The previous snapshot is readable, so the node holds its filters until now.
+    # Before the node has reported its memory, the gauge follows the row counts alone.
+    time.sleep(REPORT_DELAY_S)
     assert client.get_status()["memory_capacity_used"] < 0.7
 
 
