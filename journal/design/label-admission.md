@@ -10,7 +10,7 @@ Three admitted loads exceeded a limit, each because one rule converted rows into
 
 ## Decision
 
-A write is admitted by a bound on everything that it can cause. `models/label_model.h` computes the labels' part of it, for the cluster's capacity, a group's room and the size of a round.
+A write is admitted by a bound on everything that it can cause. `capacity/label_model.h` computes the labels' part of it, for the cluster's capacity, a group's room and the size of a round.
 
 - The log counts the rows that keep their labels or their filter. Each round reports the largest label set and filter. Such rows count as that size, and together as at most the stored total.
 - Each shard counts the copies that its filters get once every label with the prefix is a category. The model adds those that no region holds yet, so creating a category moves bytes from one term to another.

@@ -1,6 +1,6 @@
 #include "coordinator/log/log_range.h"
 
-#include "coordinator/models/label_model.h"
+#include "coordinator/capacity/label_model.h"
 #include "engine/rows/row_loads.h"
 
 namespace snapknn::coordinator {

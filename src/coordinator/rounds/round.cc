@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
-#include "coordinator/models/label_model.h"
+#include "coordinator/capacity/label_model.h"
 #include "coordinator/rounds/list_verification.h"
 #include "coordinator/state/change_log.h"
 #include "partition/planner.h"

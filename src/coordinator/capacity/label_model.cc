@@ -1,4 +1,4 @@
-#include "coordinator/models/label_model.h"
+#include "coordinator/capacity/label_model.h"
 
 #include <algorithm>
 
