@@ -1,9 +1,10 @@
-// The longest time that a lookup waits while its shard grows.
+// The longest time that a lookup waits while its shard grows, and the time of a promotion.
 #include <benchmark/benchmark.h>
 
 #include <chrono>
 #include <thread>
 
+#include "base/thread_pool.h"
 #include "engine/shard/user_shard.h"
 
 namespace snapknn::engine {
@@ -33,6 +34,35 @@ void ReadWhileShardGrows(benchmark::State& state) {
 }
 
 BENCHMARK(ReadWhileShardGrows)->Arg(780'000)->Iterations(1)->Repetitions(5)->Unit(benchmark::kMillisecond);
+
+// Arguments: the threads, and whether the lists are spilled. The shard has the users of one at the full size.
+void BuildReverseTable(benchmark::State& state) {
+  constexpr uint64_t kUserCount = 780'000;
+  row_store::RowCache cache(row_store::CreateScratchFile(std::filesystem::temp_directory_path()));
+  if (state.range(1) != 0) cache.SetBudget(1 << 20);
+  const std::vector<float> vector(1);
+  UserShard shard(cache, vector.size(), 50, 0);
+  NeighborList list{.entries = std::vector<Neighbor>(82)};
+  for (uint64_t id = 0; id < kUserCount; ++id) {
+    shard.BeginRound(1, 0);
+    for (size_t rank = 0; rank < list.GetSize(); ++rank)
+      list.entries[rank] = {1.0 * rank, MixBits(id << 8 | rank)};
+    shard.PutUser(id, vector);
+    shard.SetList(*shard.FindSlot(id), list);
+    shard.TakeChanges();
+  }
+  ThreadPool pool(state.range(0));
+  while (state.KeepRunning()) {
+    shard.BuildReverseTable(pool);
+    shard.SetIsPrimary(false);
+  }
+}
+
+BENCHMARK(BuildReverseTable)
+    ->ArgsProduct({{1, 5}, {0, 1}})
+    ->Iterations(3)
+    ->UseRealTime()
+    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace snapknn::engine
