@@ -39,11 +39,30 @@ A real node with 10,000 users and 100,000 items took at most 1.3 times as long p
 With `inner_product` on `uneven`, and on the ALS embeddings of [cones.md](cones.md), `join_benchmark` scanned the same share of the pairs and read the same number of vectors as before.
 Its times overlapped in alternating runs.
 
+## Limiting the penalties of tags
+
+A user's -1000 on a one-hot axis cannot be balanced: the product of both sides stays 1,000 times a score, and the table at the end shows that nearly every vector was read. But a filter needs only an upper bound of
+the score. If no item lies on the wrong side of the usual value, a smaller penalty gives one, and it is exact for the items without the tag, which are the hits. So the filters see a penalty of at most 0.7 of the user's
+length, and a tag of 0.7 of a typical item's. Vectors read by 1,000 searches of 8 among 10,000 items, with 16 tags:
+
+| Tag; penalty, as multiples of the lengths | No penalty | -2 | -10, -1000 and -10^9 | -1000, with the values 50,000 and 50,100 |
+|---|---|---|---|---|
+| Before | | 424,412 | 42,210; 7,589,742; not run | Not run |
+| 0.7; 0.7 (chosen) | 11,343 | 15,264 | 15,264 | 20,491 |
+| 0.35; 0.7 | 11,343 | 14,894 | 14,894 | 15,227 |
+| 0.7; 0.4 | 11,343 | 12,820 | 12,820 | 15,897 |
+| 1.4; 0.35 | 11,343 | 424,412, as no refit started | 18,548 | 31,431 |
+
+A match read 4,035 vectors with any penalty, and 3,737 without. The smaller limits read less here, but these tags are independent of the other components. A penalty must also outweigh a user's
+preference for the penalized items, so the larger one was kept. The ALS case below was not timed again.
+
+Bonuses are not limited. A user with two of them has hits that lack one, so the bound would be too high by a whole bonus for every hit.
+
 ## What remains
 
 - The first search is slow if the items alone do not reveal the axis. Later ones are not.
 - The thresholds 4 and 3 were not tuned. An imbalance below them stays: the last row reads 2.2 times as many vectors as the one above it.
-- **Filters that are written as penalty components became slower.** With the ALS vectors plus 16 one-hot tags in the items and -1000 in the users, the hits were equal, but a match took 0.28 core-seconds
+- **Before they were limited, filters that are written as penalty components had become slower.** With the ALS vectors plus 16 one-hot tags in the items and -1000 in the users, the hits were equal, but a match took 0.28 core-seconds
   instead of 0.09 to 0.15, and a search 2.2 instead of 0.5 to 0.7, with 4 times the reads (one run). The likely cause is that balancing such an axis leaves the users' codes coarse, and makes the items' coarse too.
   Leaving an axis unchanged if only its users are large, and it would stay 16 times as large as the others on both sides, looked like the remedy. It was rejected, because it lost in the test below.
 
@@ -57,4 +76,4 @@ Vectors read by 1,000 searches of 8 among 10,000 items, after the first refit. T
 | -100 | 7,710,355 | 885,244 | 7,710,355 |
 | -1000 | 7,710,355 | 7,589,742 | 7,710,355 |
 
-So conditioning helps moderate penalties, and nothing helps a penalty that leaves the other components no bit of the codes. A filter on labels is the remedy for those.
+So conditioning alone helps only moderate penalties. The conclusion that nothing could help larger ones was wrong.

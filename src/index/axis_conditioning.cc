@@ -1,6 +1,10 @@
 #include "index/axis_conditioning.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <cmath>
+#include <numeric>
+#include <utility>
 
 #include "index/selection.h"
 
@@ -10,6 +14,9 @@ namespace {
 // journal/design/axis-conditioning.md has measurements with these two values.
 constexpr double kMaxAxisImbalance = 4;
 constexpr double kMinRefitGain = 3;
+// A conditioned tag and the largest conditioned penalty have these multiples of their vector's length.
+constexpr double kTagLength = 0.7;
+constexpr double kMaxPenaltyLength = 0.7;
 
 std::vector<float> SampleAxisValues(std::span<const float> vectors, size_t dimension, size_t axis) {
   const size_t row_count = vectors.size() / dimension;
@@ -29,6 +36,13 @@ AxisRange MeasureAxisRange(std::vector<float> values) {
   return {lower, std::max(lower - minimum, maximum - upper)};
 }
 
+double RoundToPowerOfTwo(double factor) {
+  // This limit keeps the square of any conditioned component within float64.
+  constexpr double kMaxExponent = 64;
+  return std::ldexp(1.0,
+                    static_cast<int>(std::clamp(std::round(std::log2(factor)), -kMaxExponent, kMaxExponent)));
+}
+
 double GetAxisMagnitude(AxisRange range) { return std::abs(range.center) + range.radius; }
 
 // Returns the upper quartile of the magnitudes that are not 0, or 1 if there is none.
@@ -36,6 +50,61 @@ double FindTypicalMagnitude(std::vector<double> magnitudes) {
   std::erase(magnitudes, 0);
   std::ranges::sort(magnitudes);
   return magnitudes.empty() ? 1 : magnitudes[(magnitudes.size() - 1) * 3 / 4];
+}
+
+// Returns the median length of some row-major `vectors` on `axes`.
+double MeasureTypicalLength(std::span<const float> vectors, size_t dimension,
+                            std::span<const uint32_t> axes) {
+  std::vector<double> squares(std::min(vectors.size() / dimension, AxisStatistics::kSampleSize));
+  for (const uint32_t axis : axes) {
+    for (size_t row = 0; const double value : SampleAxisValues(vectors, dimension, axis))
+      squares[row++] += value * value;
+  }
+  return std::sqrt(FindQuantile(squares, 0.5));
+}
+
+// Fills the last two fields of `statistics`. Neither sample may be empty.
+void FindTagAxes(size_t dimension, std::span<const float> users, std::span<const float> items,
+                 AxisStatistics& statistics) {
+  // Fewer items of a continuous axis might have only two values.
+  constexpr size_t kMinItemCount = 16;
+  constexpr double kMinUsualFraction = 0.3;
+  if (items.size() < kMinItemCount * dimension) return;
+  struct Candidate {
+    uint32_t index;
+    std::vector<float> values;
+  };
+  std::vector<Candidate> candidates;
+  std::vector<uint32_t> continuous_axes;
+  std::vector<double> steps;
+  for (uint32_t axis = 0; axis < dimension; ++axis) {
+    std::vector<float> values = SampleAxisValues(items, dimension, axis);
+    std::ranges::sort(values);
+    if (values.front() < values.back() && *std::ranges::upper_bound(values, values.front()) < values.back()) {
+      continuous_axes.push_back(axis);
+      continue;
+    }
+    if (values.front() < values.back()) steps.push_back(double{values.back()} - values.front());
+    candidates.push_back({axis, std::move(values)});
+  }
+  if (steps.empty()) return;
+  statistics.item_length = MeasureTypicalLength(items, dimension, continuous_axes);
+  const double min_penalty = MeasureTypicalLength(users, dimension, continuous_axes) * statistics.item_length;
+  if (!(min_penalty > 0)) return;
+  // The sample may lack a rare tag, which is presumably like the others.
+  const double typical_step = FindQuantile(steps, 0.5);
+  for (const auto& [axis, values] : candidates) {
+    const auto [min_weight, max_weight] = std::ranges::minmax(SampleAxisValues(users, dimension, axis));
+    const double size =
+        values.front() < values.back() ? double{values.back()} - values.front() : typical_step;
+    const bool is_negative = -min_weight > max_weight;
+    const float usual_value = is_negative ? values.front() : values.back();
+    const double step = is_negative ? size : -size;
+    const auto [worst_score, best_score] = std::ranges::minmax({min_weight * step, max_weight * step});
+    if (worst_score < -min_penalty && std::abs(best_score) <= min_penalty &&
+        std::ranges::count(values, usual_value) >= kMinUsualFraction * values.size())
+      statistics.tag_axes.push_back({axis, usual_value, step});
+  }
 }
 
 // The magnitudes of the users and the items on each axis after conditioning `axes`.
@@ -47,10 +116,10 @@ struct AxisMagnitudes {
     item_unit = FindTypicalMagnitude(items);
     users.resize(std::max(users.size(), items.size()));
     items.resize(users.size());
-    for (const auto [index, offset, factor] : axes) {
+    for (const auto [index, offset, factor, is_tag] : axes) {
       const auto [center, radius] = statistics.item_ranges[index];
-      users[index] /= factor;
-      items[index] = GetAxisMagnitude({center - offset, radius}) * factor;
+      users[index] = is_tag ? 0 : users[index] / factor;
+      items[index] = GetAxisMagnitude({center - offset, radius}) * std::abs(factor);
     }
     for (double& magnitude : users) magnitude /= user_unit;
     for (double& magnitude : items) magnitude /= item_unit;
@@ -73,14 +142,15 @@ AxisStatistics::AxisStatistics(Space space, std::span<const float> users, std::s
     if (!users.empty())
       user_magnitudes.push_back(
           GetAxisMagnitude(MeasureAxisRange(SampleAxisValues(users, space.dimension, axis))));
-    if (!items.empty())
-      item_ranges.push_back(MeasureAxisRange(SampleAxisValues(items, space.dimension, axis)));
+    if (items.empty()) continue;
+    const std::vector<float> values = SampleAxisValues(items, space.dimension, axis);
+    item_ranges.push_back(MeasureAxisRange(values));
+    item_extremes.push_back(std::ranges::minmax(values));
   }
+  if (!user_magnitudes.empty() && !item_ranges.empty()) FindTagAxes(space.dimension, users, items, *this);
 }
 
 AxisConditioning::AxisConditioning(const AxisStatistics& statistics) {
-  // This limit keeps the square of any conditioned component within float64.
-  constexpr double kMaxExponent = 64;
   const AxisMagnitudes magnitudes(statistics, {});
   const size_t dimension = magnitudes.users.size();
   const bool has_users = !statistics.user_magnitudes.empty();
@@ -89,6 +159,12 @@ AxisConditioning::AxisConditioning(const AxisStatistics& statistics) {
   // together.
   const double max_imbalance = kMaxAxisImbalance * (has_users && has_items ? 1 : std::sqrt(dimension));
   for (uint32_t index = 0; index < dimension; ++index) {
+    if (const auto tag = std::ranges::find(statistics.tag_axes, index, &TagAxis::index);
+        tag != statistics.tag_axes.end()) {
+      const double factor = RoundToPowerOfTwo(kTagLength * statistics.item_length / std::abs(tag->step));
+      axes_.push_back({index, tag->usual_value, std::copysign(factor, tag->step), true});
+      continue;
+    }
     const auto [center, radius] = has_items ? statistics.item_ranges[index] : AxisRange{};
     const double user_magnitude = magnitudes.users[index];
     const double item_radius = radius / magnitudes.item_unit;
@@ -105,14 +181,17 @@ AxisConditioning::AxisConditioning(const AxisStatistics& statistics) {
       // all.
       factor = 1 / (!has_users && item_radius > 0 ? item_radius : magnitudes.items[index]);
     }
-    axes_.push_back({index, center,
-                     std::ldexp(1.0, static_cast<int>(std::clamp(std::round(std::log2(factor)), -kMaxExponent,
-                                                                 kMaxExponent)))});
+    axes_.push_back({index, center, RoundToPowerOfTwo(factor)});
   }
 }
 
 bool AxisConditioning::IsOutdated(const AxisStatistics& statistics) const {
   if (statistics.user_magnitudes.empty() || statistics.item_ranges.empty()) return false;
+  for (const auto [index, offset, factor, is_tag] : axes_) {
+    // Items on the wrong side of a tag axis pass every filter.
+    const auto [minimum, maximum] = statistics.item_extremes[index];
+    if (is_tag && ((factor > 0 ? minimum : maximum) - offset) * factor < 0) return true;
+  }
   const AxisMagnitudes current(statistics, axes_);
   const AxisMagnitudes refitted(statistics, AxisConditioning(statistics).axes_);
   for (size_t axis = 0; axis < current.users.size(); ++axis) {
@@ -121,18 +200,34 @@ bool AxisConditioning::IsOutdated(const AxisStatistics& statistics) const {
   return false;
 }
 
-void AxisConditioning::ConditionItem(double* components) const {
-  for (const auto [index, offset, factor] : axes_) components[index] = (components[index] - offset) * factor;
+bool AxisConditioning::ConditionItem(double* components) const {
+  bool is_covered = true;
+  for (const auto [index, offset, factor, is_tag] : axes_) {
+    components[index] = (components[index] - offset) * factor;
+    is_covered &= !is_tag || components[index] >= 0;
+  }
+  return is_covered;
 }
 
-DistanceShift AxisConditioning::ConditionUser(double* components) const {
+DistanceShift AxisConditioning::ConditionUser(std::span<double> components) const {
   // This covers the float64 errors of this sum, and of the offsets' part of a canonical score.
   constexpr double kRelativeError = 1e-12;
   DistanceShift shift;
-  for (const auto [index, offset, factor] : axes_) {
+  absl::InlinedVector<std::pair<uint32_t, double>, 16> penalties;
+  for (const auto [index, offset, factor, is_tag] : axes_) {
     shift.value += components[index] * offset;
     shift.error += kRelativeError * std::abs(components[index] * offset);
     components[index] /= factor;
+    if (is_tag && components[index] < 0) penalties.emplace_back(index, std::exchange(components[index], 0));
+  }
+  if (penalties.empty()) return shift;
+  const double length =
+      std::sqrt(std::inner_product(components.begin(), components.end(), components.begin(), 0.0));
+  // A smaller penalty only raises scores. A user with nothing but penalties needs them whole.
+  const double limit = length > 0 ? -kMaxPenaltyLength * length : -HUGE_VAL;
+  for (const auto [index, penalty] : penalties) {
+    components[index] = std::max(penalty, limit);
+    shift.is_limited |= penalty < limit;
   }
   return shift;
 }

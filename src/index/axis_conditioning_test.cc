@@ -38,11 +38,9 @@ std::map<uint64_t, std::vector<Neighbor>> GroupHits(const JoinResult& result) {
 
 // Bounds and `after` keys lie exactly on items. The first pass uses fits that know no queries, and later ones
 // use refits, both incomplete and complete.
-void CheckJoins(ComponentRange weights, ComponentRange times, std::mt19937& generator) {
-  const std::vector<uint64_t> user_ids = CreateIds(300);
-  const std::vector<uint64_t> item_ids = CreateIds(700);
-  const std::vector<float> users = DrawVectors(user_ids.size(), weights, generator);
-  const std::vector<float> items = DrawVectors(item_ids.size(), times, generator);
+void CheckJoins(const std::vector<float>& users, const std::vector<float>& items) {
+  const std::vector<uint64_t> user_ids = CreateIds(users.size() / kSpace.dimension);
+  const std::vector<uint64_t> item_ids = CreateIds(items.size() / kSpace.dimension);
   std::vector<Neighbor> bounds;
   std::map<uint64_t, std::vector<Neighbor>> expected;
   std::vector<ItemQuery> page_queries;
@@ -85,7 +83,41 @@ TEST(AxisConditioningTest, JoinsEqualBruteForce) {
          {ComponentRange{0, 1e-40}, {0, 1e3}, {5e5, 168}, {-2e9, 0}, {1e15, 0}, {3e38, 1e32}}) {
       SCOPED_TRACE(testing::Message() << "weights from " << weights.first << ", times from " << times.first
                                       << " over " << times.range);
-      CheckJoins(weights, times, generator);
+      const std::vector<float> users = DrawVectors(300, weights, generator);
+      CheckJoins(users, DrawVectors(700, times, generator));
+    }
+  }
+}
+
+// Some users penalize every tag, only tags, or have a boost. A few items have values that the fit's sample
+// lacks, on both sides of the usual one.
+TEST(AxisConditioningTest, JoinsWithPenaltiesEqualBruteForce) {
+  constexpr size_t kTagCount = 4;
+  std::mt19937 generator(1);
+  for (const auto [usual_value, step] : {std::pair{0.0F, 1.0F}, {1, -1}, {1e6F, 0.125F}, {0, 1e-20F}}) {
+    for (const float penalty : {60.0F, 1e3F, 1e15F}) {
+      SCOPED_TRACE(testing::Message() << usual_value << " + " << step << ", penalty " << penalty);
+      std::vector<float> users = DrawVectors(300, {-1, 2}, generator);
+      std::vector<float> items = DrawVectors(700, {-1, 2}, generator);
+      for (size_t user = 0; user < 300; ++user) {
+        const std::span vector = std::span(users).subspan(user * kSpace.dimension, kSpace.dimension);
+        if (user % 50 == 7) std::ranges::fill(vector, 0);
+        for (float& weight : vector.first(kTagCount))
+          weight = (generator() % 2 == 0 ? -penalty : user % 9 == 0 ? 2.0F : 0.0F) / step;
+      }
+      for (size_t item = 0; item < 700; ++item) {
+        std::fill_n(&items[item * kSpace.dimension], kTagCount, usual_value);
+        items[item * kSpace.dimension + generator() % kTagCount] += step;
+      }
+      ASSERT_EQ(AxisStatistics(kSpace, users, items).tag_axes.size(), kTagCount);
+      CheckJoins(users, items);
+      for (size_t item = 0; item < 3; ++item) {
+        std::vector<float> unusual_items = items;
+        for (const size_t axis : {0, 1, 2})
+          unusual_items[item * kSpace.dimension + axis] =
+              usual_value + step * (2 * static_cast<float>(axis) - 1);
+        CheckJoins(users, unusual_items);
+      }
     }
   }
 }
@@ -127,15 +159,21 @@ TEST(AxisConditioningTest, ReadsDoNotDependOnTheUnitOrTheEpoch) {
   }
 }
 
-// Items have one of 16 one-hot tags, and each user penalizes a quarter of the tags.
-TEST(AxisConditioningTest, PenaltiesOfTagsCauseFewReadsAfterTheFirstSearch) {
+struct TagReads {
+  uint64_t search;
+  uint64_t match;
+};
+
+// Items have one of 16 one-hot tags, and each user penalizes up to a quarter of the tags. Counts the reads
+// after the indexes have seen their queries.
+TagReads CountTagReads(float penalty, float usual_value, float step) {
   constexpr Space kTagSpace{80, Metric::kInnerProduct};
   constexpr size_t kTagCount = 16;
   constexpr size_t kUserCount = 1000;
   constexpr size_t kItemCount = 10'000;
   std::mt19937 generator(1);
-  const auto draw_vectors = [&](size_t count, size_t tags_per_row, float tag_value) {
-    std::vector<float> vectors(count * kTagSpace.dimension);
+  const auto draw_vectors = [&](size_t count, size_t tags_per_row, float background, float tag_value) {
+    std::vector<float> vectors(count * kTagSpace.dimension, background);
     for (size_t row = 0; row < count; ++row) {
       const std::span vector = std::span(vectors).subspan(row * kTagSpace.dimension, kTagSpace.dimension);
       std::ranges::generate(vector.subspan(kTagCount),
@@ -144,18 +182,40 @@ TEST(AxisConditioningTest, PenaltiesOfTagsCauseFewReadsAfterTheFirstSearch) {
     }
     return vectors;
   };
-  const std::vector<float> users = draw_vectors(kUserCount, 4, -10);
+  const std::vector<uint64_t> user_ids = CreateIds(kUserCount);
+  const std::vector<uint64_t> item_ids = CreateIds(kItemCount);
+  const std::vector<float> users = draw_vectors(kUserCount, 4, 0, -penalty / step);
+  const std::vector<float> items = draw_vectors(kItemCount, 1, usual_value, usual_value + step);
   ParallelRunner runner;
-  VersionedItemIndex index(kTagSpace);
-  index.InsertItems({CreateIds(kItemCount), draw_vectors(kItemCount, 1, 1)}, runner);
-  const auto count_reads = [&] {
-    return index
-        .SearchBalls({CreateIds(kUserCount), users, std::vector(kUserCount, kUnbounded)}, {kLimit, runner})
-        .read_vector_count;
+  VersionedItemIndex item_index(kTagSpace);
+  item_index.InsertItems({item_ids, items}, runner);
+  const auto search_items = [&] {
+    return item_index.SearchBalls({user_ids, users, std::vector(kUserCount, kUnbounded)}, {kLimit, runner});
   };
-  count_reads();
-  index.IndexItems(runner);
-  EXPECT_LT(count_reads(), 10 * kUserCount * kLimit);
+  std::vector<Neighbor> bounds(kUserCount);
+  for (const Hit& hit : search_items().hits) bounds[hit.user_id - user_ids[0]] = hit.neighbor;
+  item_index.IndexItems(runner);
+  BallIndex ball_index(kTagSpace);
+  ball_index.InsertBalls({user_ids, users, bounds}, runner);
+  ball_index.MatchItems({item_ids, items}, {kLimit, runner});
+  ball_index.IndexBalls(runner);
+  return {search_items().read_vector_count,
+          ball_index.MatchItems({item_ids, items}, {kLimit, runner}).read_vector_count};
+}
+
+TEST(AxisConditioningTest, ReadsDoNotDependOnTheSizeOfPenalties) {
+  const TagReads without_penalties = CountTagReads(0, 0, 0.125F);
+  for (const auto [penalty, usual_value, step] : {std::array{2.0F, 0.0F, 1.0F},
+                                                  {10, 0, 1},
+                                                  {1000, 0, 1},
+                                                  {1e9F, 0, 1},
+                                                  {1000, 1, -1},
+                                                  {1000, 5e4F, 100}}) {
+    SCOPED_TRACE(testing::Message() << usual_value << " + " << step << ", penalty " << penalty);
+    const TagReads reads = CountTagReads(penalty, usual_value, step);
+    EXPECT_LT(reads.search, 2 * without_penalties.search);
+    EXPECT_LT(reads.match, 2 * without_penalties.match);
+  }
 }
 
 // The items alone do not reveal that the users' last component is large.

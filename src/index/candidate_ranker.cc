@@ -31,7 +31,8 @@ CandidateRanker::CandidateRanker(const RowTable& table, const CodeGeneration& co
     batch_.tolerances.push_back(transform.ComputeTolerance(terms, query.bound.distance));
     states_.push_back(
         {HitCollector(query.bound, query.limit),
-         query.after ? transform.ComputeInnerTolerance(terms, query.after->distance) : -kInfinity});
+         query.after ? transform.ComputeInnerTolerance(terms, query.after->distance) : -kInfinity,
+         query.after ? transform.ComputeTolerance(terms, query.after->distance) : -kInfinity});
     SetRank(index, query.limit);
   }
 }
@@ -73,7 +74,7 @@ void CandidateRanker::AddCandidate(const CandidatePair& pair, RowId row) {
   if (has_skipped_ids_) {
     if (!IsEligible(pair, row)) return;
     // A row that may precede the `after` key must be scored, but must not count toward the limit.
-    if (candidate.min_tolerance <= states_[pair.query].after_tolerance)
+    if (candidate.min_tolerance <= states_[pair.query].max_after_tolerance)
       candidate.likely_tolerance = kInfinity;
   }
   CandidateList& list = lists_[pair.query];

@@ -85,6 +85,8 @@ class CandidateRanker : public CandidateSink {
     HitCollector collector;
     // A row that needs less tolerance than this precedes the query's `after` key.
     float after_tolerance;
+    // A row that needs no more than this may precede it.
+    float max_after_tolerance;
   };
   // The pairs whose vectors are read together.
   struct ScoreQueue {

@@ -166,12 +166,13 @@ CoordinateTransform::ConditionedRow CoordinateTransform::ConditionRow(RowKind ki
   WidenRow(vector, space_.dimension, components);
   if (space_.metric == Metric::kL2) return {};
   DistanceShift shift;
+  bool is_covered = true;
   if (kind == RowKind::kUser) {
-    shift = conditioning_.ConditionUser(components);
+    shift = conditioning_.ConditionUser({components, space_.dimension});
   } else {
-    conditioning_.ConditionItem(components);
+    is_covered = conditioning_.ConditionItem(components);
   }
-  return {ComputeLength(components, space_.dimension), shift};
+  return {ComputeLength(components, space_.dimension), shift, is_covered};
 }
 
 std::vector<double> CoordinateTransform::ComputeItemLengths(std::span<const float* const> items) const {
@@ -193,7 +194,7 @@ double CoordinateTransform::EstimateEntryLength(std::span<const float* const> us
   double components[kernel::kMaxPointWidth];
   std::vector<double> lengths;
   for (size_t row = 0; row < users.size(); ++row) {
-    const auto [length, shift] = ConditionRow(RowKind::kUser, users[row], components);
+    const auto [length, shift, is_covered] = ConditionRow(RowKind::kUser, users[row], components);
     lengths.push_back(std::abs(bound_distances[row] + shift.value) / length);
   }
   std::erase_if(lengths, [](double length) { return !(length > 1e-60 && length < 1e60); });
@@ -206,7 +207,8 @@ ToleranceTerms CoordinateTransform::TranslateVector(RowKind kind, const float* v
   const double multiplier = GetMultiplier(kind, row.length, item_length);
   const double squared_length =
       TranslateRow(space_.dimension, multiplier, origin_.data(), scale_, components);
-  if (squared_length <= kMaxSquaredLength) return ComputeTerms(kind, row, multiplier, squared_length);
+  if (squared_length <= kMaxSquaredLength && row.is_covered)
+    return ComputeTerms(kind, row, multiplier, squared_length);
   // An outlier passes every filter.
   std::fill_n(components, space_.dimension, 0);
   return {kMaxTolerance, 0};

@@ -96,10 +96,12 @@ class CoordinateTransform {
   float ComputeInnerTolerance(ToleranceTerms terms, double bound_distance) const {
     terms.shift.error = -terms.shift.error;
     const float tolerance = ComputeTolerance(terms, bound_distance);
-    if (std::abs(tolerance) >= kMaxFloatTolerance / 2) return -std::numeric_limits<float>::infinity();
+    if (terms.shift.is_limited || std::abs(tolerance) >= kMaxFloatTolerance / 2)
+      return -std::numeric_limits<float>::infinity();
     return tolerance - 4 * rounding_bound_ * static_cast<float>(std::abs(tolerance) + terms.constant);
   }
-  // An outlier is too far away for float32. It is mapped to the origin, and its tolerance is always infinite.
+  // An outlier is too far away for float32, or not covered by the conditioning. It is mapped to the origin,
+  // and its tolerance is always infinite.
   static bool IsOutlier(ToleranceTerms terms) { return terms.constant >= kMaxTolerance; }
 
  private:
@@ -113,6 +115,7 @@ class CoordinateTransform {
   struct ConditionedRow {
     double length;  // It is 0 for kL2, which does not need it.
     DistanceShift shift;
+    bool is_covered = true;  // See AxisConditioning::ConditionItem.
   };
 
   CoordinateTransform() = default;

@@ -129,7 +129,8 @@ void IndexImageCodec::TransferTransform(auto& stream, auto& transform) {
   stream.TransferVector(origin);
   stream.TransferVector(rotation);
   stream.TransferSize(axes);
-  for (auto& [index, item_offset, item_factor] : axes) stream.TransferValues(index, item_offset, item_factor);
+  for (auto& [index, item_offset, item_factor, is_tag] : axes)
+    stream.TransferValues(index, item_offset, item_factor, is_tag);
 }
 
 void IndexImageCodec::TransferCellEncoding(auto& stream, auto& cell) {
