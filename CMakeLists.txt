@@ -21,8 +21,12 @@ if(SNAPKNN_SANITIZERS)
   add_compile_options(-Wno-pass-failed)  # Instrumented loops cannot be vectorized.
   add_link_options(-fsanitize=${SNAPKNN_SANITIZERS})
 endif()
-if(SNAPKNN_SANITIZERS MATCHES thread)
-  # The resolver of a cloned function runs before the sanitizer's runtime has started, and crashes.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL aarch64)
+  # Comparisons and hashes of text must agree with those of x86-64 nodes.
+  add_compile_options(-fsigned-char)
+endif()
+# The clones are for x86-64, and their resolver crashes if it runs before the thread sanitizer has started.
+if(SNAPKNN_SANITIZERS MATCHES thread OR CMAKE_SYSTEM_PROCESSOR STREQUAL aarch64)
   add_compile_options("-Dtarget_clones(...)=noinline")
 endif()
 

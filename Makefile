@@ -29,6 +29,7 @@ SCENARIOS ?=
 BASE ?= main
 # The commit of the previous minor release, for `make test-upgrade`. Empty: a stand-in for the next release is used.
 PREVIOUS ?=
+ARM64_TESTS ?= kernel_test index_test row_store_test partition_test formats_test
 RUFF ?= build/conda/bin/ruff
 WITH_CONDA := PATH="$(CURDIR)/build/conda/bin:$$PATH"
 
@@ -48,7 +49,7 @@ CHANGED_PYTHON_TESTS = $(filter $(call list_files,'*/test_*.py'),$(CHANGED_FILES
 TIDY_FILES ?= $(CXX_FILES)
 
 .PHONY: help dependencies build demo package test test-clients simulate sanitize sanitize-cluster fuzz
-.PHONY: test-regression test-slow test-debug test-planted-bugs test-faults test-upgrade test-etcd-upgrade
+.PHONY: test-regression test-slow test-debug test-planted-bugs test-faults test-upgrade test-etcd-upgrade test-arm64
 .PHONY: lint format clean build-tools sanitizer-tools lint-tools client-tools check tidy test-unit
 .PHONY: build-release build-debug build-asan build-tsan build-fuzz test-asan test-tsan test-debug-simulation test-debug-cluster
 
@@ -135,6 +136,14 @@ test-planted-bugs: dependencies ## Check that the fault scenarios detect deliber
 test-faults: dependencies build ## Run the whole fault matrix, or those scenarios that match SCENARIOS
 	cmake --build build/release --parallel $(JOBS) --target fault_shim
 	SNAPKNN_FAULT_MATRIX=full $(PYTHON) -m pytest --numprocesses $(LARGE_TEST_JOBS) tests/fault/test_faults.py -k '$(SCENARIOS)'
+
+test-arm64: dependencies build ## Cross-compile for ARM, run its tests under qemu-user, and compare it with this build
+	@tools/install-packages arm64
+	tools/download-arm64-sysroot
+	cmake --preset arm64
+	cmake --build build/arm64 --parallel $(JOBS) --target snapknn $(ARM64_TESTS)
+	$(CTEST) --test-dir build/arm64 --tests-regex '^($(subst $() ,|,$(ARM64_TESTS)))\.'
+	$(PYTHON) -m pytest --timeout 1800 tests/compatibility/check_arm64.py
 
 test-upgrade: dependencies build ## Roll loaded clusters of 4 and 66 nodes from the commit PREVIOUS to this build and back
 ifeq ($(PREVIOUS),)

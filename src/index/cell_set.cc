@@ -1,5 +1,6 @@
 #include "index/cell_set.h"
 
+#include "base/lane_mask.h"
 #include "base/scheduling.h"
 
 namespace snapknn::index {
@@ -10,12 +11,13 @@ constexpr size_t kPanelWidth = kernel::LinearMap::kPanelWidth;
 // Calls visit(index) for each index at which values[index] + offset <= limits[index]. The size of `limits` is
 // a multiple of kPanelWidth.
 void VisitValuesWithin(const float* values, float offset, std::span<const float> limits, const auto& visit) {
+  using Floats [[gnu::vector_size(16)]] = float;
   for (size_t first = 0; first < limits.size(); first += kPanelWidth) {
     uint32_t bits = 0;
 #pragma unroll
     for (size_t lane = 0; lane < kPanelWidth; lane += 4) {
-      bits |= _mm_movemask_ps(_mm_cmple_ps(_mm_loadu_ps(&values[first + lane]) + offset,
-                                           _mm_loadu_ps(&limits[first + lane])))
+      bits |= GetLaneMask(LoadLanes<Floats>(&values[first + lane]) + offset <=
+                          LoadLanes<Floats>(&limits[first + lane]))
               << lane;
     }
     for (; bits != 0; bits &= bits - 1) visit(first + std::countr_zero(bits));

@@ -1,5 +1,12 @@
 add_module(kernel snapknn_base)
 set_target_properties(snapknn_kernel PROPERTIES UNITY_BUILD OFF)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL aarch64)
+  set_source_files_properties(filter_neon.cc PROPERTIES COMPILE_OPTIONS -march=armv8.2-a+dotprod)
+  set_source_files_properties(filter_avx512_vnni.cc filter_avx_vnni.cc filter_avx2.cc filter_amx.cc
+                              PROPERTIES HEADER_FILE_ONLY ON)
+  return()
+endif()
+set_source_files_properties(filter_neon.cc PROPERTIES HEADER_FILE_ONLY ON)
 set_source_files_properties(filter_avx512_vnni.cc PROPERTIES COMPILE_OPTIONS "-mavx512bw;-mavx512vnni")
 set_source_files_properties(filter_avx_vnni.cc PROPERTIES COMPILE_OPTIONS "-mavx2;-mfma;-mavxvnni")
 set_source_files_properties(filter_avx2.cc PROPERTIES COMPILE_OPTIONS "-mavx2;-mfma")

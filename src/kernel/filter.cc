@@ -1,9 +1,13 @@
 #include "kernel/filter.h"
 
+#ifdef __x86_64__
 #include <asm/prctl.h>
 #include <cpuid.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+#else
+#include <sys/auxv.h>
+#endif
 
 #include <cstdlib>
 #include <string_view>
@@ -15,6 +19,7 @@
 namespace snapknn::kernel {
 namespace {
 
+#ifdef __x86_64__
 // Debian 12's libgcc does not know this feature.
 bool HasAvxVnni() {
   unsigned eax = 0, ebx = 0, ecx = 0, edx = 0;
@@ -28,6 +33,7 @@ bool RequestTilePermission() {
   constexpr uint64_t kTileDataFeature = 18;  // XFEATURE_XTILEDATA
   return syscall(SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, kTileDataFeature) == 0;
 }
+#endif
 
 // SNAPKNN_KERNEL lets a benchmark time another CPU's kernel. It gains nothing else: journal/design/kernel.md.
 const FilterKernel& ChooseKernel() {
@@ -43,6 +49,7 @@ const FilterKernel& ChooseKernel() {
 
 }  // namespace
 
+#ifdef __x86_64__
 bool HasAmx() {
   constexpr unsigned kFeatures = bit_AMXTILE | bit_AMXINT8;
   unsigned eax = 0, ebx = 0, ecx = 0, edx = 0;
@@ -62,6 +69,16 @@ std::vector<FilterKernel> DetectFilterKernels(bool has_amx) {
   kernels.push_back(FilterLoops<Portable>::CreateKernel("portable"));
   return kernels;
 }
+#else
+bool HasAmx() { return false; }
+
+std::vector<FilterKernel> DetectFilterKernels(bool /*has_amx*/) {
+  std::vector<FilterKernel> kernels;
+  if ((getauxval(AT_HWCAP) & HWCAP_ASIMDDP) != 0) kernels.push_back(CreateNeonKernel());
+  kernels.push_back(FilterLoops<Portable>::CreateKernel("portable"));
+  return kernels;
+}
+#endif
 
 std::span<const FilterKernel> ListFilterKernels() {
   static const std::vector<FilterKernel> kernels = DetectFilterKernels(HasAmx());

@@ -1,7 +1,9 @@
 // The filter's pairs per second on one core, beside the issue rate of vpdpbusd, which covers one
 // 64-dimensional pair.
 #include <benchmark/benchmark.h>
+#ifdef __x86_64__
 #include <immintrin.h>
+#endif
 
 #include <numeric>
 #include <random>
@@ -12,6 +14,7 @@
 namespace snapknn::kernel {
 namespace {
 
+#ifdef __x86_64__
 constexpr int kSumCount = 24;
 constexpr int kRepeatCount = 4096;
 
@@ -29,6 +32,8 @@ void MeasureRoofline(benchmark::State& state) {
   for (auto iteration : state) IssueProducts();
   state.SetItemsProcessed(state.iterations() * kRepeatCount * kSumCount);
 }
+BENCHMARK(MeasureRoofline);
+#endif
 
 void MeasureFilter(benchmark::State& state) {
   constexpr size_t kWordCount = 16;
@@ -57,7 +62,6 @@ void MeasureFilter(benchmark::State& state) {
   state.SetItemsProcessed(state.iterations() * kQueryCount * kBlockRowCount);
 }
 
-BENCHMARK(MeasureRoofline);
 BENCHMARK(MeasureFilter)->ArgsProduct({{0, 1, 2, 3, 4}, {64, 32, 16}})->ArgNames({"kernel", "width"});
 
 }  // namespace

@@ -2,7 +2,9 @@
 // compiler flags, so nothing here may call an inline function that other files share.
 #pragma once
 
+#ifdef __AVX2__
 #include <immintrin.h>
+#endif
 
 #include <utility>
 
@@ -15,6 +17,7 @@ FilterKernel CreateAmxKernel();
 FilterKernel CreateAvx512VnniKernel();
 FilterKernel CreateAvxVnniKernel();
 FilterKernel CreateAvx2Kernel();
+FilterKernel CreateNeonKernel();
 
 // The part of an Isa whose sums have 32 bits.
 struct WideSums {
@@ -26,7 +29,6 @@ struct WideSums {
   [[gnu::always_inline]] static auto FinishSums(auto sums, auto /*biases*/) { return sums; }
 };
 
-#ifdef __AVX2__
 // The positions of the set bits of each byte.
 struct BitPositions {
   constexpr BitPositions() {
@@ -41,6 +43,7 @@ struct BitPositions {
 };
 constexpr BitPositions kBitPositions;
 
+#ifdef __AVX2__
 // The part of an Isa whose vectors have 256 bits.
 struct AvxVectors {
   using Ints [[gnu::vector_size(32)]] = int32_t;
@@ -139,6 +142,16 @@ class FilterLoops {
   static Floats FillLanes(float value) { return value - Floats{}; }
   static Ints FillLanes(uint32_t value) { return static_cast<int32_t>(value) + Ints{}; }
 
+  // `left` has no offset, and no byte of `right` exceeds 127. An Isa whose AddProducts removes kCodeOffset
+  // from its first factor has its own function for this.
+  [[gnu::always_inline]] static Ints AddUnsignedProducts(Ints sums, Ints left, Ints right) {
+    if constexpr (requires { Isa::AddUnsignedProducts(sums, left, right); }) {
+      return Isa::AddUnsignedProducts(sums, left, right);
+    } else {
+      return Isa::AddProducts(sums, left, right);
+    }
+  }
+
   static void StoreSelectedLanes(Ints values, uint32_t mask, void* output) {
     const Ints selected = Isa::CompressLanes(values, mask);
     __builtin_memcpy(output, &selected, sizeof(selected));
@@ -210,7 +223,7 @@ class FilterLoops {
         const Bytes gaps = __builtin_elementwise_sub_sat(lower[word], codes) |
                            __builtin_elementwise_sub_sat(codes, upper[word]);
         // The second factor is signed. Its limit, like an overflow of 16-bit sums, only lowers the result.
-        sums = Isa::AddProducts(sums, Ints(gaps), Ints(__builtin_elementwise_min(gaps, Bytes{} + 127)));
+        sums = AddUnsignedProducts(sums, Ints(gaps), Ints(__builtin_elementwise_min(gaps, Bytes{} + 127)));
       }
       visit(first, LoadVector<Floats>(test.query_tolerances + first) + row_tolerance,
             __builtin_convertvector(Isa::FinishSums(sums, Ints{}), Floats) * squared_scale);
@@ -281,7 +294,7 @@ class FilterLoops {
         const Ints codes =
             LoadColumn<kColumnCount>(test.row_codes + word * kBlockRowCount + first_row, column);
         const auto magnitudes = Ints(__builtin_elementwise_abs(SignedBytes(codes)));
-        squares[column] = Isa::AddProducts(squares[column], magnitudes, magnitudes);
+        squares[column] = AddUnsignedProducts(squares[column], magnitudes, magnitudes);
         rows.codes[word][column] = Isa::kHasUnsignedRows ? codes ^ FillLanes(kWordOffset) : codes;
         if (!Isa::kHasUnsignedRows)
           zero_sums[column] = Isa::AddProducts(zero_sums[column], FillLanes(kWordOffset), codes);

@@ -50,10 +50,12 @@ template <size_t kPanelCount>
   return column;
 }
 
+#ifdef __x86_64__
 // Only AVX-512 has the registers for several panels.
 [[gnu::target("avx512f")]] void MultiplyWithAvx512(const Product& product) {
   MultiplyPanels<1>(product, MultiplyPanels<4>(product, 0));
 }
+#endif
 
 [[gnu::target_clones("avx2", "default")]] void MultiplyWithFewRegisters(const Product& product) {
   MultiplyPanels<1>(product, 0);
@@ -76,7 +78,10 @@ LinearMap::LinearMap(size_t input_count, std::span<const float> weights, std::sp
 
 void LinearMap::MapRows(const float* inputs, size_t row_count, float* outputs) const {
   const Product product{panels_.data(), bias_.data(), input_count_, bias_.size(), inputs, row_count, outputs};
-  __builtin_cpu_supports("avx512f") ? MultiplyWithAvx512(product) : MultiplyWithFewRegisters(product);
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx512f")) return MultiplyWithAvx512(product);
+#endif
+  MultiplyWithFewRegisters(product);
 }
 
 }  // namespace snapknn::kernel

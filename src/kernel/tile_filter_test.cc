@@ -129,6 +129,7 @@ TEST(TileFilterTest, EqualsScalarReference) {
   EXPECT_FALSE(TileModel::GetForThread().IsConfigured());
 }
 
+#ifdef __x86_64__
 // Decodes the tile instruction that raised SIGILL, and executes it on the model. Its bytes are a 3-byte VEX
 // prefix, the opcode, ModRM, and optionally SIB and a displacement.
 [[gnu::force_align_arg_pointer]] void EmulateInstruction(int /*signal*/, siginfo_t* /*info*/, void* context) {
@@ -183,6 +184,7 @@ TEST(TileFilterTest, EmulatedMachineCodeEqualsScalarReference) {
   EXPECT_GT(TileModel::GetForThread().GetProductCount(), initial_count);
   EXPECT_FALSE(TileModel::GetForThread().IsConfigured());
 }
+#endif
 
 TEST(TileModelTest, RejectsInvalidConfigurations) {
   TileModel model;
@@ -215,6 +217,7 @@ TEST(TileModelTest, RejectsInvalidOperands) {
   EXPECT_THROW(model.MultiplyTiles(0, 1, 2), std::logic_error);
 }
 
+#ifdef __x86_64__
 // Exits with 0 if the kernels exclude AMX once a seccomp filter makes every arch_prctl call fail.
 [[noreturn]] void DetectKernelsWithoutPermission() {
   sock_filter instructions[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
@@ -231,6 +234,7 @@ TEST(TileModelTest, RejectsInvalidOperands) {
 TEST(KernelDetectionDeathTest, OmitsAmxIfTheSystemDeniesIt) {
   EXPECT_EXIT(DetectKernelsWithoutPermission(), testing::ExitedWithCode(0), "");
 }
+#endif
 
 }  // namespace
 }  // namespace snapknn::kernel::tile_filter_test

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
-#include <emmintrin.h>
 
 #include <array>
 #include <bit>
@@ -11,6 +10,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/lane_mask.h"
 
 namespace snapknn::row_store {
 
@@ -61,9 +61,7 @@ class IdTable {
   struct alignas(64) Bucket {
     // Returns one bit for each entry that has `tag`.
     uint32_t MatchTag(uint8_t tag) const {
-      const __m128i bytes = _mm_load_si128(reinterpret_cast<const __m128i*>(this));
-      return _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(static_cast<char>(tag)))) &
-             ((1 << kBucketSize) - 1);
+      return GetLaneMask(LoadLanes<ByteLanes>(this) == tag) & ((1 << kBucketSize) - 1);
     }
 
     uint8_t tags[kBucketSize];  // A tag is 8 bits of the hash. An unused entry has the tag 0.

@@ -6,12 +6,12 @@
 // (journal/design/table-import.md).
 #pragma once
 
-#include <emmintrin.h>
-
 #include <array>
 #include <bit>
 #include <cstdint>
 #include <string_view>
+
+#include "base/lane_mask.h"
 
 namespace snapknn::formats {
 
@@ -34,21 +34,16 @@ inline size_t ParseSmallDecimal(std::string_view text, float& value) {
   const char* const start = text.data() + sign_size;
   const auto whole_digit = static_cast<uint8_t>(start[0] - '0');
 
-  const auto load_digits = [](const char* characters) {
-    return _mm_sub_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(characters)), _mm_set1_epi8('0'));
-  };
-  const auto get_digit_mask = [](__m128i lanes) -> uint32_t {
-    return _mm_movemask_epi8(_mm_cmpeq_epi8(_mm_min_epu8(lanes, _mm_set1_epi8(9)), lanes));
-  };
-  const __m128i lanes = load_digits(start + 2);
+  const auto load_digits = [](const char* characters) { return LoadLanes<ByteLanes>(characters) - '0'; };
+  const auto get_digit_mask = [](ByteLanes lanes) { return GetLaneMask(lanes <= 9); };
+  const ByteLanes lanes = load_digits(start + 2);
   const int digit_count = std::countr_one(get_digit_mask(lanes) |
                                           get_digit_mask(load_digits(start + 2 + kLaneCount)) << kLaneCount);
   if (whole_digit > 9 || start[1] != '.' || digit_count == 0 || digit_count == 2 * kLaneCount) return 0;
 
-  const __m128i is_in_fraction =
-      _mm_cmplt_epi8(_mm_setr_epi8(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15),
-                     _mm_set1_epi8(static_cast<char>(digit_count)));
-  const auto [first, second] = std::bit_cast<std::array<uint64_t, 2>>(_mm_and_si128(lanes, is_in_fraction));
+  const auto is_in_fraction = ByteLanes(ByteLanes{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15} <
+                                        static_cast<uint8_t>(digit_count));
+  const auto [first, second] = std::bit_cast<std::array<uint64_t, 2>>(lanes & is_in_fraction);
   const auto scaled =
       static_cast<int64_t>((whole_digit * uint64_t{100'000'000} + CombineEightDigits(first)) * 100'000'000 +
                            CombineEightDigits(second));
