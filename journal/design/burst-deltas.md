@@ -26,6 +26,8 @@ On 420 one-core machines, the finish step of a burst took 5.7 s. A typical node 
 | The backup writes its copy from the rows that it has received | Not built. It needs a second way to write a segment, and the write could start only after the last row |
 | **The backup holds a copy of the segment, and reads it in the prepare step** | Chosen. If it has no copy, it reads another holder's, so a slow or full disk needs no further rule |
 
+On three nodes, the same traffic fell from 665 MiB to 594, in one run each.
+
 The costs: up to one segment per shard in place of one per node, which is 150 KB of metadata at 4,096 shards; a read from the disk, because a written segment leaves the page cache; and more node triples whose loss loses data.
 Each backup has one fixed third holder, so a node with 10 primaries adds 10 triples to its 8. Only a shard whose delta is mostly hot edits, and at least a 64th of a segment, takes this path. The rounds of an initial join would multiply the segments.
 
@@ -38,6 +40,13 @@ A takedown edited each list twice: once for the removals and once for the repair
 On three nodes with 158,000 fans, these two changes took a takedown from 4.0 to 2.6 core-seconds, in one run each on a busy machine.
 
 Postings cost about 3 µs per fan in a burst and 6 in a takedown, until [they were omitted](burst-lists.md).
+
+## Two errors of measurement
+
+`bench/storms.py` averaged a stage's snapshots, although release 0.5.1 spreads a burst over several. That understated its cost, and the script now sums them.
+
+One run of release 0.6.0 took 28 core-seconds instead of 10, and one of this design searched 30,000 fans per snapshot. The machine's disk was nearly full, so the rounds probably had the smallest delta quota, which
+suits one fan in 15 but not this setup's 44%.
 
 ## Disk requests
 
