@@ -81,8 +81,8 @@ Deciding from the joins' own pass rates was rejected without being built. A node
 | `isotropic`, slice 0.01 | 38.4, 34.9, 36.1 | 39.2, 40.9, 35.8 | 0.92 |
 | `separated`, slice 0.03 | 1.15, 1.08, 1.03 | 1.13, 1.13, 1.16 | 0.96 |
 
-The last four get no cones, and scan the same pairs. Their loss is unexplained: side by side on the busy machine, `overlapping` with `avx2` took 16.5 before and 15.7 after. The one change in their inner loop is the multiplication
-by `block_query_step`.
+The last four get no cones, and scan the same pairs. Their loss did not repeat side by side on the busy machine, where `overlapping` with `avx2` took 16.5 before and 15.7 after. But a layout that was chosen at run time had
+added 23 instructions, 10 of them on the stack, to each tile of the `avx2` loop. Each layout now has its own instance, which removes them. That was not timed again.
 
 ## What remains
 

@@ -110,8 +110,6 @@ class FilterLoops {
   // The rows of a block or a strip, prepared for any number of queries.
   template <size_t kColumnCount, size_t kWordCount>
   struct Rows {
-    static constexpr bool kIsStrip = kColumnCount == kStripColumnCount;
-
     Ints codes[kWordCount == kAnyWordCount ? kMaxPointWidth / kCodesPerWord : kWordCount][kColumnCount];
     Ints starts[kColumnCount];
     Ints biases[kColumnCount];
@@ -317,7 +315,7 @@ class FilterLoops {
   }
 
   // Calls visit(query of the tile, column, dot products plus biases).
-  template <size_t kTileSize, size_t kColumnCount, size_t kWordCount>
+  template <bool kHasAdjacentWords, size_t kTileSize, size_t kColumnCount, size_t kWordCount>
   [[gnu::always_inline]] static void MultiplyTile(const CodeTest& test,
                                                   const uint32_t* const (&query_codes)[kTileSize],
                                                   const Rows<kColumnCount, kWordCount>& rows,
@@ -333,7 +331,7 @@ class FilterLoops {
 #pragma unroll
         for (size_t index = 0; index < kTileSize * kStep; ++index) {
           const Ints query =
-              FillLanes(query_codes[index / kStep][rows.kIsStrip ? word : word * test.query_stride]);
+              FillLanes(query_codes[index / kStep][kHasAdjacentWords ? word : word * test.query_stride]);
           const Ints row = rows.codes[word][first + index % kStep];
           sums[index] = Isa::kHasUnsignedRows ? Isa::AddProducts(sums[index], row, query)
                                               : Isa::AddProducts(sums[index], query, row);
@@ -348,16 +346,15 @@ class FilterLoops {
   }
 
   // Writes for each query of a tile a mask of the lanes in which a row passes.
-  template <size_t kTileSize>
+  template <bool kHasAdjacentWords, size_t kTileSize>
   [[gnu::always_inline]] static void TestTile(const CodeTest& test, const uint32_t* indices, const auto& rows,
                                               uint16_t* masks) {
     const uint32_t* query_codes[kTileSize];
 #pragma unroll
     for (size_t query = 0; query < kTileSize; ++query)
-      query_codes[query] =
-          test.query_codes + indices[query] * (rows.kIsStrip ? test.query_stride : test.block_query_step);
+      query_codes[query] = test.query_codes + indices[query] * (kHasAdjacentWords ? test.query_stride : 1);
     Ints maxima[kTileSize];
-    MultiplyTile(test, query_codes, rows, [&](size_t query, size_t column, Ints sums) {
+    MultiplyTile<kHasAdjacentWords>(test, query_codes, rows, [&](size_t query, size_t column, Ints sums) {
       maxima[query] = column == 0 ? sums : __builtin_elementwise_max(maxima[query], sums);
     });
 #pragma unroll
@@ -365,7 +362,7 @@ class FilterLoops {
       masks[query] = Isa::CompareGreater(maxima[query], test.query_thresholds[indices[query]] + Ints{});
   }
 
-  template <size_t kColumnCount, size_t kWordCount>
+  template <bool kHasAdjacentWords, size_t kColumnCount, size_t kWordCount>
   static void TestList(const CodeTest& input, size_t first_row, QueryList list, uint16_t* masks) {
     constexpr bool kIsStrip = kColumnCount == kStripColumnCount;
     // With a fixed word count the rows stay in registers, which leaves few for the sums.
@@ -379,18 +376,18 @@ class FilterLoops {
     size_t first = 0;
 #pragma nounroll
     for (; first + kTileSize < list.size + kLastTileSize; first += kTileSize)
-      TestTile<kTileSize>(test, list.indices + first, rows, masks + first);
+      TestTile<kHasAdjacentWords, kTileSize>(test, list.indices + first, rows, masks + first);
     for (; kLastTileSize < kTileSize && first < list.size; ++first)
-      TestTile<1>(test, list.indices + first, rows, masks + first);
+      TestTile<kHasAdjacentWords, 1>(test, list.indices + first, rows, masks + first);
   }
 
   // Calls the instance of TestList for the test's word count, if that is one of kWordCounts.
-  template <size_t kColumnCount, size_t... kWordCounts>
+  template <bool kHasAdjacentWords, size_t kColumnCount, size_t... kWordCounts>
   [[gnu::always_inline]] static void DispatchTest(const CodeTest& test, size_t first_row, QueryList list,
                                                   uint16_t* masks,
                                                   std::index_sequence<kWordCounts...> /*word_counts*/) {
-    static constexpr decltype(&TestList<kColumnCount, kAnyWordCount>) kInstances[] = {
-        TestList<kColumnCount, kWordCounts>...};
+    static constexpr decltype(&TestList<kHasAdjacentWords, kColumnCount, kAnyWordCount>) kInstances[] = {
+        TestList<kHasAdjacentWords, kColumnCount, kWordCounts>...};
     kInstances[test.word_count < sizeof...(kWordCounts) ? test.word_count : kAnyWordCount](test, first_row,
                                                                                            list, masks);
   }
@@ -402,8 +399,15 @@ class FilterLoops {
 
   static void FilterBlock(const CodeTest& test, QueryList list, QueryList* strip_lists) {
     uint16_t masks[kMaxListSize + kListPadding];
-    DispatchTest<kStripCount * kStripColumnCount>(test, 0, list, masks,
-                                                  std::make_index_sequence<Isa::kMaxBlockWordCount + 1>());
+    constexpr auto kWordCounts = std::make_index_sequence<Isa::kMaxBlockWordCount + 1>();
+    // A step that is known only at run time would cost the other layout registers.
+    if (test.block_query_step != 1) {
+      CodeTest sparse_test = test;
+      sparse_test.query_stride = test.block_query_step;
+      DispatchTest<true, kStripCount * kStripColumnCount>(sparse_test, 0, list, masks, kWordCounts);
+    } else {
+      DispatchTest<false, kStripCount * kStripColumnCount>(test, 0, list, masks, kWordCounts);
+    }
     // Few queries pass, so they are first listed once, each with its mask in the bits above its index.
     static_assert((kMaxListSize & (kMaxListSize - 1)) == 0 && kMaxListSize << kLaneCount <= INT32_MAX);
     constexpr int32_t kMaskUnit = kMaxListSize;
@@ -426,8 +430,8 @@ class FilterLoops {
 
   static void FilterStrip(const CodeTest& test, size_t strip, QueryList& list) {
     uint16_t masks[kMaxListSize + kListPadding];
-    DispatchTest<kStripColumnCount>(test, strip * kStripRowCount, list, masks,
-                                    std::make_index_sequence<Isa::kMaxStripWordCount + 1>());
+    DispatchTest<true, kStripColumnCount>(test, strip * kStripRowCount, list, masks,
+                                          std::make_index_sequence<Isa::kMaxStripWordCount + 1>());
     list.size =
         CompressValues(list.size, list.indices, [&, indices = list.indices](size_t first, Ints& values) {
           values = LoadVector<Ints>(indices + first);
@@ -451,8 +455,8 @@ class FilterLoops {
       const uint32_t query = list.indices[index];
       const size_t offset = query * test.query_stride;
       Ints sums[2][kStripColumnCount];
-      MultiplyTile(test, {test.query_codes + offset, fine_codes.codes + offset}, rows,
-                   [&](size_t part, size_t column, Ints values) { sums[part][column] = values; });
+      MultiplyTile<true>(test, {test.query_codes + offset, fine_codes.codes + offset}, rows,
+                         [&](size_t part, size_t column, Ints values) { sums[part][column] = values; });
 #pragma unroll
       for (size_t column = 0; column < kStripColumnCount; ++column) {
         const uint32_t mask = Isa::CompareGreater(sums[0][column], test.query_thresholds[query] + Ints{});

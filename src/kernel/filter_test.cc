@@ -152,6 +152,13 @@ void CheckCodeTest(const FilterKernel& kernel, const EncodedPoints& queries, con
   block_test.query_codes = transposed_codes.data();
   block_test.query_stride = query_count;
   kernel.filter_block(block_test, {all_queries.data(), query_count}, strip_lists.data());
+  std::vector sparse_queries(kStripCount, all_queries);
+  std::vector<QueryList> sparse_lists;
+  for (std::vector<uint32_t>& indices : sparse_queries) sparse_lists.push_back({indices.data(), 0});
+  CodeTest sparse_test = test;
+  sparse_test.block_query_step = word_count;
+  sparse_test.query_stride = 1;
+  kernel.filter_block(sparse_test, {all_queries.data(), query_count}, sparse_lists.data());
   std::vector tile_queries(kStripCount, all_queries);
   std::vector<QueryList> tile_lists;
   for (std::vector<uint32_t>& indices : tile_queries) tile_lists.push_back({indices.data(), 0});
@@ -170,6 +177,8 @@ void CheckCodeTest(const FilterKernel& kernel, const EncodedPoints& queries, con
     expected_queries.erase(std::ranges::unique(expected_queries).begin(), expected_queries.end());
     strip_queries[strip].resize(strip_lists[strip].size);
     EXPECT_EQ(strip_queries[strip], expected_queries);
+    sparse_queries[strip].resize(sparse_lists[strip].size);
+    EXPECT_EQ(sparse_queries[strip], expected_queries);
     tile_queries[strip].resize(tile_lists[strip].size);
     if (kernel.filter_block_by_tiles != nullptr) EXPECT_EQ(tile_queries[strip], expected_queries);
     std::vector<uint32_t> indices = all_queries;
