@@ -40,6 +40,9 @@ Each binary ran two events of each kind. They did not alternate, because a final
 | Required memory per node | 390 MB | 437 MB, a few seconds after the first merges |
 | CPU time from a kill until the cluster is healthy | 26 core-s | 36 and 39 core-s, with the new standby copies |
 
+With 1.4M items on nodes of 300 MB, at 73% of the memory capacity and with 382 MB spilled per node, two kills cost 2.4 and 3.0 s. A restart of all nodes cost 9.8 s, of which the shards
+and the images took 6.2 s. 0.6.0 was not run on that data.
+
 `index_benchmark --benchmark_filter=MeasureImage`, 4M items of 64 dimensions, one thread, two runs:
 
 | Build | Load into new pages | Load into mostly reused pages (one run) | Bytes |
