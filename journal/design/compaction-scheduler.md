@@ -43,7 +43,7 @@ the output of a running batch, which is what the compaction's room is for; the s
 The gate now tests two things apart (`Capacity::HasDiskSpaceForRound`):
 
 1. The round's own room must be free now, beside the unwritten part of a running batch. The free space is the best lower bound from any report of the last failure timeout.
-2. The compaction's room must be free once the running batch and the replaced segments are gone. The metadata gives that without a delay, and the reports bound it by what they have beyond those.
+2. The compaction's room must be free once the running batch and the replaced segments are gone. That is the free space of a recent report, plus the segments that were replaced since, less those that were added.
 
 These are the waits in 24 snapshots, 5 s apart, on 3, 5 and 12 nodes:
 
@@ -58,6 +58,7 @@ These are the waits in 24 snapshots, 5 s apart, on 3, 5 and 12 nodes:
 |---|---|
 | The two tests alone, with the free space of the newest report | No gain: 71, 0 and 99 waits in 60 snapshots at 0.97. The first test then failed, by the recent deltas |
 | Early compactions by the same two tests | They started later, and garbage made a half-full cluster refuse writes. They keep the pessimistic estimate |
+| The newest report plus all recently replaced segments | Those that were already deleted counted twice. Rounds took the compaction's room, and a snapshot of real nodes waited for 100 s |
 | Older reports as plain free space | Rounds failed after a disk limit was lowered. A report now bounds the used space instead |
 
 The remaining waits have two causes. Twelve nodes need six batches for a pass, and each batch waits for the deletions of the last, which 5 s do not allow. On three nodes, which keep no room for a lost one, the space is missing:

@@ -985,11 +985,15 @@ double Capacity::EstimateWritableBytes() const {
                    resources_.free_disk_bytes / GetCopyCount(), GetFreeSegmentBytesAfterGc()});
 }
 
-// The metadata has no delay, but lacks padding and orphans. The reports have those, and also obsolete files.
+// A segment that was replaced after a report is in that report, so its deletion adds to that free space.
 double Capacity::GetReclaimedFreeBytes(const RewriteProgress& rewrite) const {
+  const auto get_bytes = [](const DiskSample& sample) { return sample.budget_bytes - sample.removed_bytes; };
+  const double sampled_bytes = get_bytes(std::ranges::max(disk_samples_, {}, get_bytes)) +
+                               SumRemovedSegmentBytes() - GetSpaceConsumption();
   const double replaced_bytes = SumRemovedSegmentBytes() - disk_samples_.front().removed_bytes;
-  return std::min(GetFreeSegmentBytesAfterGc() + rewrite.committed_bytes,
-                  resources_.free_disk_bytes / GetCopyCount() + replaced_bytes + rewrite.planned_bytes);
+  return std::min({sampled_bytes + rewrite.committed_bytes,
+                   GetFreeSegmentBytesAfterGc() + rewrite.committed_bytes,
+                   resources_.free_disk_bytes / GetCopyCount() + replaced_bytes + rewrite.planned_bytes});
 }
 
 bool Capacity::IsDeletionPending() const {
