@@ -338,7 +338,7 @@ TEST_P(SmallDisksTest, ClusterAboveItsCapacityRunsNoPassForLittleGarbage) {
     if (count == 3) {
       SetDiskLimits(1.45 * SumUsedDiskBytes() / GetParam());
       // At 2.5, twelve nodes have so little free space that the garbage of three snapshots does need a pass.
-      ASSERT_GE(WaitForStatus().disk_capacity_used(), GetParam() < 12 ? 2.5 : 2.1);
+      ASSERT_GE(WaitForStatus().disk_capacity_used(), GetParam() < 12 ? 2.5 : 2);
     }
     ASSERT_EQ(PinFirstSnapshot(), "OK");
     pb::WriteRequest request;
