@@ -45,7 +45,7 @@ The gate now tests two things apart (`Capacity::HasDiskSpaceForRound`):
 1. The round's own room must be free now, beside the unwritten part of a running batch. The free space is the best lower bound from any report of the last failure timeout.
 2. The compaction's room must be free once the running batch and the replaced segments are gone. That is the free space of a recent report, plus the segments that were replaced since, less those that were added.
 
-These are the waits in 24 snapshots, 5 s apart, on 3, 5 and 12 nodes:
+These are the waits in 24 snapshots, 5 s apart, on 3, 5 and 12 nodes. They predate the third and fourth attempts below; after those, only the regression test ran, at 0.94 and 0.97.
 
 | Disk capacity used | Every fourth snapshot searches all users | Every snapshot does | The same, 30 s apart |
 |---|---|---|---|
@@ -63,6 +63,7 @@ These are the waits in 24 snapshots, 5 s apart, on 3, 5 and 12 nodes:
 
 The remaining waits have two causes. Twelve nodes need six batches for a pass, and each batch waits for the deletions of the last, which 5 s do not allow. On three nodes, which keep no room for a lost one, the space is missing:
 the lists of two readable snapshots and of the running one take k + 2 (k + reserve) entries before any compaction, and the budget is smaller. Reserving that would cost up to 1.5 KB per user at k = 50, and was not done.
+Eight real nodes at 0.95 with a failure timeout of 20 s, whose snapshots all follow mass expiries at once, still wait in each of them.
 A simulated search takes no time, so the rounds of a real snapshot leave the compactions more of it.
 
 ## Tests

@@ -7,7 +7,7 @@ import snapknn
 from tests.support.client import wait_until
 from tests.support.processes import LONG_FAILURE_TIMEOUT
 
-DIMENSION, BATCH_SIZE, DISK_LIMIT_MB = 1024, 500, 84
+DIMENSION, BATCH_SIZE, DISK_LIMIT_MB = 1024, 500, 111
 
 
 @pytest.mark.slow

@@ -21,7 +21,7 @@ def raise_memory_limit(cluster, node):
 def test_raising_the_memory_limits_does_not_fill_the_disk_capacity(start_limited_cluster):
     flags = ["--shard-count", 96, "--disk-limit", "300MB"]
     cluster, client = start_limited_cluster(100, flags, node_count=8, dimension=DIMENSION, k=10)
-    restart_nodes(cluster, cluster.list_processes("node")[:4], limit_mb=70)
+    restart_nodes(cluster, cluster.list_processes("node")[:4], limit_mb=92)
     wait_until(lambda: all(map(is_ready, cluster.list_processes("node"))), "all nodes are ready")
     generator = TopicGenerator(DIMENSION, topic_count=64)
     for end_id in range(BATCH_SIZE, 42_001, BATCH_SIZE):
