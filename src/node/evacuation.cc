@@ -42,9 +42,23 @@ Task<std::string> Evacuation::WaitForEvacuation(Duration timeout, std::stop_toke
   const Duration start_time = runtime_.GetMonotonicTime();
   Duration reply_time = start_time;
   bool has_lacked_coordinator = false;
+  // A refresh outlasts a change of the coordinator, during which the majority may stop too.
+  struct Refresh {
+    Signal signal;
+    std::optional<bool> is_answered;
+  };
+  std::shared_ptr<Refresh> refresh;
   while (!stop.stop_requested()) {
-    const bool is_answered = co_await AwaitCallback<bool>(
-        runtime_, [this](const Callback<bool>& callback) { link_.RefreshPublication(callback); });
+    if (!refresh) {
+      refresh = std::make_shared<Refresh>(Signal(runtime_));
+      link_.RefreshPublication([refresh](bool is_answered) {
+        refresh->is_answered = is_answered;
+        refresh->signal.NotifyAll();
+      });
+    }
+    const bool has_ended = co_await refresh->signal.WaitUntil(
+        [&] { return refresh->is_answered.has_value(); }, failure_timeout_ / 3);
+    const bool is_answered = has_ended && std::exchange(refresh, nullptr)->is_answered == true;
     if (is_answered) {
       reply_time = runtime_.GetMonotonicTime();
       if (std::exchange(has_lacked_coordinator, false)) CountProbe("evacuation_outlasted_coordinator");
