@@ -31,7 +31,7 @@ TOKEN = "unpublished"
 # The binary that wrote "0.3.0-runs" had Tuning::max_unpacked_segment_count = 40, so it wrote delta runs.
 # A development build of 0.6.0 wrote "format-6".
 ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0", "0.3.0", "0.3.0-runs", "0.4.0", "0.5.0", "format-6"]
-ARCHIVE_NAMES += ["0.6.0", "0.6.0-compacted"]
+ARCHIVE_NAMES += ["0.6.0", "0.6.0-compacted", "0.7.0"]
 TOKEN_REVISION, FEED_REVISION, ERASURE_REVISION, DELTA_RUN_REVISION = 1, 2, 3, 4
 PACKED_COMPACTION_REVISION, BITMAP_REVISION, LABEL_REVISION = 6, 7, 8
 # These have a short --erase-timeout, under which no change record is a bitmap.
@@ -208,11 +208,13 @@ def check_archive(path, directory):
         position = call_with_retries(lambda: checked.get_client().send_write(last_write, TOKEN))
         assert position == checked.get_client().get_record()["cutoff_position"] + 1
         checked.check_snapshot(20_000)
-        finalize_upgrade(cluster, checked.get_client())
         checked.send_write(Write(expired_item_ids=range(2000, 2100)))
         # These times pass the explicit expire times, and then the window.
         for time_ms in (20_000, 50_000, 100_000):
             checked.check_snapshot(time_ms)
+        finalize_upgrade(cluster, checked.get_client())
+        checked.send_write(dataclasses.replace(history[1], item_ids=range(9000, 9100)))
+        checked.check_snapshot(100_000)
 
     with closing(Cluster(directory / "restored", node_count=1, **SETTINGS)) as cluster:
         cluster.start()
