@@ -77,6 +77,14 @@ The expectation that a score would take 8 ns was wrong: it takes about 15, and a
 The guess is the last hit's key in standard deviations of the fan's keys, from the previous batch: twice the 90th percentile less the median. About one fan in 200 exceeds it and is scanned again.
 If it is too loose, as for a topic that is not isotropic, the prefix guesses take over.
 
+The cost is more scores for few fans. The first batch has only the prefix guesses, and no estimates select among the pairs that they admit. Release 0.6.0 stayed below 150 scores per fan
+for 100 fans, which this design cannot. `ScoresFewItemsDespiteOutliersAndAnotherTopic` therefore bounds both cases for every kernel, 3 to 5% above the counts of the worst metric:
+
+| Fans, with 58 hits among 10,000 items | Scores per fan: `avx2`; the other kernels | Limits |
+|---|---|---|
+| 100 | 354; 284 | 365; 295 |
+| 1,000 | 192; 143 | 200; 150 |
+
 The multiplications now bound the search, at about 8 µs with AVX-512 VNNI and 16 with AVX2 (arithmetic). These would not reduce them, by arithmetic:
 
 | Idea | Why not |

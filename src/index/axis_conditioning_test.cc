@@ -213,6 +213,7 @@ TEST(AxisConditioningTest, ReadsDoNotDependOnTheSizeOfPenalties) {
                                                   {1000, 5e4F, 100}}) {
     SCOPED_TRACE(testing::Message() << usual_value << " + " << step << ", penalty " << penalty);
     const TagReads reads = CountTagReads(penalty, usual_value, step);
+    EXPECT_LT(reads.search, 10 * 1000 * kLimit);
     EXPECT_LT(reads.search, 2 * without_penalties.search);
     EXPECT_LT(reads.match, 2 * without_penalties.match);
   }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <string_view>
+
 #include "testing/test_vectors.h"
 #include "testing/tile_model.h"
 
@@ -73,12 +75,22 @@ TEST_P(BurstIndexTest, ScoresFewItemsDespiteOutliersAndAnotherTopic) {
   std::ranges::copy(DrawNear(-1, 1e-3F, 5000), std::back_inserter(items));
   std::ranges::copy(DrawNear(0, 1, 20), std::back_inserter(items));
   const std::vector<uint64_t> ids = CreateIds(items.size() / 64);
-  const std::vector<float> fans = DrawNear(1, 0.1F, 1000);
-  std::vector<ItemQuery> queries(1000);
-  for (size_t fan = 0; fan < queries.size(); ++fan) queries[fan] = {&fans[fan * 64], 58};
-  const SearchResult result = BurstIndex({64, GetParam()}, {ids, items}).SearchItems(queries);
-  EXPECT_LT(result.scanned_pair_count, queries.size() * 10'500);
-  EXPECT_LT(result.read_vector_count, queries.size() * 220);
+  // The first batch has no guess from earlier fans, and the codes of avx2 are coarser. See
+  // journal/design/burst-search.md.
+  for (const auto [fan_count, max_scores_per_fan, max_avx2_scores_per_fan] :
+       {std::array<size_t, 3>{100, 295, 365}, {1000, 150, 200}}) {
+    const std::vector<float> fans = DrawNear(1, 0.1F, fan_count);
+    std::vector<ItemQuery> queries(fan_count);
+    for (size_t fan = 0; fan < fan_count; ++fan) queries[fan] = {&fans[fan * 64], 58};
+    for (const kernel::FilterKernel& kernel : kernel::ListTestedKernels()) {
+      SCOPED_TRACE(::testing::Message() << kernel.name << ", " << fan_count << " fans");
+      const SearchResult result = BurstIndex({64, GetParam()}, {ids, items}, kernel).SearchItems(queries);
+      const bool is_avx2 = std::string_view(kernel.name) == "avx2";
+      EXPECT_LT(result.scanned_pair_count, fan_count * 10'500);
+      EXPECT_LT(result.read_vector_count,
+                fan_count * (is_avx2 ? max_avx2_scores_per_fan : max_scores_per_fan));
+    }
+  }
 }
 
 TEST_P(BurstIndexTest, RepeatsTheScanIfTheGuessFromEarlierFansIsTooLow) {

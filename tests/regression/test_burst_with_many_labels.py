@@ -21,13 +21,13 @@ def test_group_holds_an_admitted_burst_within_its_limit(start_limited_cluster):
     client.upsert_users(np.arange(3000), 0.05 * generator.standard_normal((3000, DIMENSION)))
     client.take_snapshot()
     vectors = 0.001 * generator.standard_normal((NODE_COUNT, BATCH_SIZE, DIMENSION))
+    item_ids = 100_000 + np.arange(NODE_COUNT * BATCH_SIZE).reshape(NODE_COUNT, BATCH_SIZE)
     numbers = generator.integers(10**9, size=(NODE_COUNT, BATCH_SIZE, LABEL_COUNT))
 
     def write_batch(index):
         """Returns False if the memory capacity refuses the batch."""
         labels = [[f"tag:{number}" for number in row] for row in numbers[index].tolist()]
-        item_ids = 100_000 + index * BATCH_SIZE + np.arange(BATCH_SIZE)
-        write = Write(item_ids=item_ids, item_vectors=vectors[index], labels=labels)
+        write = Write(item_ids=item_ids[index], item_vectors=vectors[index], labels=labels)
         connection = cluster.connect(index)
 
         def try_insert():
@@ -42,6 +42,22 @@ def test_group_holds_an_admitted_burst_within_its_limit(start_limited_cluster):
         return call_with_retries(try_insert)
 
     with ThreadPoolExecutor(NODE_COUNT) as executor:
-        assert sum(executor.map(write_batch, range(NODE_COUNT))) >= 2
+        are_admitted = list(executor.map(write_batch, range(NODE_COUNT)))
+    assert sum(are_admitted) >= 2
+    client.take_snapshot()
+    assert_peak_memory(cluster, LIMIT_MB)
+
+    # The cluster has capacity for about 12 batches, so only a refusal near that count may outlast a snapshot.
+    while sum(are_admitted) < 8:
+        index = are_admitted.index(False)
+        are_admitted[index] = write_batch(index)
+        assert are_admitted[index]
+        client.take_snapshot()
+
+    # A removed item frees its capacity with the next snapshot.
+    removal = Write(expired_item_ids=item_ids[are_admitted].ravel())
+    call_with_retries(lambda: cluster.connect().send_write(removal))
+    client.take_snapshot()
+    assert write_batch(are_admitted.index(False))
     client.take_snapshot()
     assert_peak_memory(cluster, LIMIT_MB)

@@ -19,6 +19,7 @@ constexpr const char* kRedirection = "MOVED 0 standby:7001";
 class ReadFenceTest : public ClusterFixture {
  protected:
   void SetUp() override {
+    scenario_.has_read_fences = true;
     StartCluster();
     KillAllNodes();
     for (size_t machine = 0; machine < kNodeCount; ++machine)

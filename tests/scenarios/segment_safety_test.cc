@@ -301,21 +301,37 @@ TEST_P(SegmentSafetyTest, DrainedNodeKeepsRunningWithTooLittleMemoryToJoin) {
 }
 
 // The time of a repair follows the segment count, which depends on the shards of the few IDs.
+template <ShardHash kShardHash>
 class RepairTimeTest : public SegmentSafetyTest {
  protected:
-  RepairTimeTest() { shard_hash_ = ShardHash::kSplitMix64; }
+  RepairTimeTest() { shard_hash_ = kShardHash; }
+
+  // Restarts the coordinator with an old disk, and requires that it is ready only after the repair.
+  // `mean_segment_count` is the number of segments that the old disk lacks, averaged over the seeds.
+  void CheckRepairTime(int mean_segment_count) {
+    constexpr Duration kMaxTimePerSegment = Duration(20s) / 79;
+    const simulation::Disk::Image image = cluster_->GetDisk(coordinator_).GetImage();
+    for (int index = 0; index < 20; ++index) ASSERT_LT(MeasureVisibilitySeconds(coordinator_), 10);
+    cluster_->KillProcess(coordinator_);
+    cluster_->GetDisk(coordinator_).RestoreImage(image);
+    for (size_t machine = 0; machine < kNodeCount; ++machine)
+      cluster_->GetConditions(machine).storage_job_delay = 1ms;
+    cluster_->StartProcess(coordinator_);
+    ASSERT_LT(MeasureTimeUntil([&] { return IsReady(coordinator_); }),
+              mean_segment_count * kMaxTimePerSegment);
+    EXPECT_EQ(GetStatus(coordinator_).GetValue().under_replicated_segment_count(), 0);
+  }
 };
 
-TEST_P(RepairTimeTest, FormerCoordinatorWithAnOldDiskIsReadyOnlyAfterTheRepair) {
-  const simulation::Disk::Image image = cluster_->GetDisk(coordinator_).GetImage();
-  for (int index = 0; index < 20; ++index) ASSERT_LT(MeasureVisibilitySeconds(coordinator_), 10);
-  cluster_->KillProcess(coordinator_);
-  cluster_->GetDisk(coordinator_).RestoreImage(image);
-  for (size_t machine = 0; machine < kNodeCount; ++machine)
-    cluster_->GetConditions(machine).storage_job_delay = 1ms;
-  cluster_->StartProcess(coordinator_);
-  ASSERT_LT(MeasureTimeUntil([&] { return IsReady(coordinator_); }), 20s);
-  EXPECT_EQ(GetStatus(coordinator_).GetValue().under_replicated_segment_count(), 0);
+using SplitMix64RepairTimeTest = RepairTimeTest<ShardHash::kSplitMix64>;
+using Crc16RepairTimeTest = RepairTimeTest<ShardHash::kCrc16>;
+
+TEST_P(SplitMix64RepairTimeTest, FormerCoordinatorWithAnOldDiskIsReadyOnlyAfterTheRepair) {
+  CheckRepairTime(/*mean_segment_count=*/79);
+}
+
+TEST_P(Crc16RepairTimeTest, FormerCoordinatorWithAnOldDiskIsReadyOnlyAfterTheRepair) {
+  CheckRepairTime(/*mean_segment_count=*/86);
 }
 
 TEST_P(SegmentSafetyTest, StatusCountsTheShardsWithoutABackup) {
@@ -492,7 +508,8 @@ TEST_P(SegmentSafetyTest, AcceptedDrainWaitsWhileTheMajorityNeedsTheNode) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SegmentSafetyTest, testing::Range(0, 3));
-INSTANTIATE_TEST_SUITE_P(Seeds, RepairTimeTest, testing::Range(0, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, SplitMix64RepairTimeTest, testing::Range(0, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, Crc16RepairTimeTest, testing::Range(0, 3));
 
 }  // namespace
 }  // namespace snapknn::node::segment_safety_test

@@ -127,18 +127,23 @@ void Cluster::HandleFatalError(size_t machine, const Error& error) {
   scheduler_.ScheduleEvent(1s, [this, machine] { StartProcess(machine); });
 }
 
-void Cluster::DeliverCall(size_t machine,
+void Cluster::DeliverCall(size_t machine, bool is_read,
                           std::function<void(Incarnation&, std::function<CallOrder(const Error*)>)> start) {
   Incarnation& incarnation = *machines_[machine].incarnation;
-  incarnation.process->PostCallback([this, machine, &incarnation, start = std::move(start)] {
+  incarnation.process->PostCallback([this, machine, is_read, &incarnation, start = std::move(start)] {
     const uint64_t start_index = ++incarnation.last_call_index;
     incarnation.open_calls.emplace(start_index, scheduler_.GetTime());
-    start(incarnation, [this, machine, &incarnation, start_index](const Error* error) {
+    start(incarnation, [this, machine, is_read, &incarnation, start_index](const Error* error) {
       RequireThat(incarnation.open_calls.erase(start_index) == 1, "{} answers a call twice",
                   GetNodeName(machine));
-      if (error)
-        RequireThat(error->GetCode() < ErrorCode::kUnreachable || error->GetCode() == ErrorCode::kMoved,
-                    "{} returns an internal error: {}", GetNodeName(machine), error->what());
+      if (error && error->GetCode() == ErrorCode::kMoved) {
+        RequireThat(is_read && scenario_.has_read_fences,
+                    "{} returns MOVED for a call that no read fence covers: {}", GetNodeName(machine),
+                    error->what());
+      } else if (error) {
+        RequireThat(error->GetCode() < ErrorCode::kUnreachable, "{} returns an internal error: {}",
+                    GetNodeName(machine), error->what());
+      }
       if (error) CheckAdvice(machine, error->what());
       return CallOrder{incarnation.id, start_index, ++incarnation.last_call_index};
     });

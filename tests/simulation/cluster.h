@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 #include <set>
+#include <type_traits>
 
 #include "node/node.h"
 #include "row_store/row_cache.h"
@@ -110,8 +111,9 @@ class Cluster {
   void HandleFatalError(size_t machine, const Error& error);
   // Throws if the error `message` advises a backup although the cluster has all of its data.
   void CheckAdvice(size_t machine, std::string_view message) const;
-  // Calls `start` on the node's event loop with a function that ends the call.
-  void DeliverCall(size_t machine,
+  // Calls `start` on the node's event loop with a function that ends the call. `is_read` is true for a
+  // lookup or a search, the only calls that a read fence may redirect.
+  void DeliverCall(size_t machine, bool is_read,
                    std::function<void(Incarnation&, std::function<CallOrder(const Error*)>)> start);
   template <typename T>
   Task<Reply<T>> AwaitReply(size_t machine, std::function<void(Incarnation&, Callback<T>)> start,
@@ -140,7 +142,8 @@ Task<Reply<T>> Cluster::AwaitReply(size_t machine, std::function<void(Incarnatio
   };
   const auto state = std::make_shared<State>(State{Signal(*client_), std::nullopt});
   if (IsRunning(machine)) {
-    DeliverCall(machine, [this, state, start](Incarnation& incarnation, auto end_call) {
+    constexpr bool kIsRead = std::is_same_v<T, node::LookupReply>;
+    DeliverCall(machine, kIsRead, [this, state, start](Incarnation& incarnation, auto end_call) {
       start(incarnation, [this, state, end_call](Result<T> result) {
         const CallOrder order = end_call(result.IsOk() ? nullptr : &result.GetError());
         state->reply.emplace(Reply<T>{std::move(result), order});

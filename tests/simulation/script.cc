@@ -463,6 +463,7 @@ Task<> Script::CheckStorageBounds() {
     const uint64_t snapshot = co_await PublishSnapshot();
     size_t file_count = 0;
     size_t max_image_file_count = 0;
+    uint64_t max_image_bytes = 0;
     uint64_t byte_count = 0;
     uint64_t corrupt_byte_count = 0;  // A node counts such a file with its original size, or not at all.
     for (const size_t machine : cluster_.GetMachines()) {
@@ -471,11 +472,14 @@ Task<> Script::CheckStorageBounds() {
           std::ranges::count_if(files, [](const auto& file) { return file.first.starts_with("image-"); });
       file_count = std::max(file_count, files.size() - image_file_count);
       max_image_file_count = std::max(max_image_file_count, image_file_count);
+      uint64_t image_bytes = 0;
       for (const auto& [name, contents] : files) {
+        if (name.starts_with("image-")) image_bytes += contents->size();
         if (!name.ends_with(".segment")) continue;
         const std::optional<uint64_t> original_size = cluster_.GetDisk(machine).GetOriginalSize(name);
         (original_size ? corrupt_byte_count : byte_count) += original_size.value_or(contents->size());
       }
+      max_image_bytes = std::max(max_image_bytes, image_bytes);
     }
     co_await client_.GetStatus(cluster_.DrawMachine());
     uint64_t reported_bytes = 0;
@@ -493,8 +497,13 @@ Task<> Script::CheckStorageBounds() {
     // A node has an image per region and owner at most, with a base and a few logs.
     const size_t image_count =
         client_.GetLastStatus().snapshot().region_count() * cluster_.GetMachines().size();
-    const bool are_counts_bounded =
-        file_count <= max_file_count && row_count <= max_row_count && max_image_file_count <= 4 * image_count;
+    // Removed rows stay in an image until a rewrite saves the indexing of min_image_row_count rows. The limit
+    // is about twice the largest size in the first few hundred seeds.
+    const uint64_t image_byte_limit = (512 << 10) + 32 * scenario_.tuning.min_image_row_count;
+    spdlog::info("a disk has {} bytes of images, limit {}", max_image_bytes, image_byte_limit);
+    const bool are_counts_bounded = file_count <= max_file_count && row_count <= max_row_count &&
+                                    max_image_file_count <= 4 * image_count &&
+                                    max_image_bytes <= image_byte_limit;
     co_return byte_count <= reported_bytes&& reported_bytes <=
         byte_count + corrupt_byte_count&& are_counts_bounded;
   });

@@ -1,6 +1,7 @@
 """`restore --users --items`, and backups of a cluster with a model."""
 
 import json
+import subprocess
 import tarfile
 from pathlib import Path
 
@@ -8,8 +9,11 @@ import numpy as np
 import pytest
 
 import snapknn
+from tests.support.client import wait_until
+from tests.support.cluster import BINARY
 from tests.tools.rows import (
     assert_contents,
+    count_acknowledged_requests,
     format_json_lines,
     generate_vectors,
     get_error_output,
@@ -46,7 +50,20 @@ def backup(start_module_cluster, tmp_path_factory):
     return directory
 
 
-def test_takes_only_the_vectors_from_the_files(start_cluster, backup, tmp_path):
+def interrupt_restore(cluster, command, progress_file, request_count):
+    """Kills `command` once `progress_file` has `request_count` acknowledged requests."""
+    with subprocess.Popen([BINARY, *map(str, command), "--endpoint", cluster.endpoints[0]]) as process:
+        try:
+            wait_until(
+                lambda: count_acknowledged_requests(progress_file) >= request_count,
+                f"{request_count} requests",
+            )
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_takes_only_the_vectors_from_the_files(start_cluster, backup, tmp_path, is_interrupted):
     cluster = start_cluster(
         node_count=1, dimension=4, metric="cosine", exclusion_limit=2, flags=["--model", "v2"]
     )
@@ -62,7 +79,8 @@ def test_takes_only_the_vectors_from_the_files(start_cluster, backup, tmp_path):
         "--user-ids",
         save_array(tmp_path / "ids.npy", order),
     ]
-    command = ["restore", "--directory", backup, "--items", tmp_path / "items.jsonl", "--batch-size", 500]
+    command = ["restore", "--directory", backup, "--items", tmp_path / "items.jsonl"]
+    command += ["--batch-size", 96 if is_interrupted else 500]
 
     assert "--users and --items take new vectors" in get_error_output(cluster, *command[:3])
     assert "--model is missing" in get_error_output(cluster, *command, *users)
@@ -71,7 +89,13 @@ def test_takes_only_the_vectors_from_the_files(start_cluster, backup, tmp_path):
     assert "from the backup" in get_error_output(cluster, *command, *users, "--labels-column", "labels")
     assert cluster.connect().get_status()["last_position"] == 0
 
-    errors = run_command(cluster, *command, *users).stderr
+    command += users
+    if is_interrupted:
+        command += ["--progress-file", tmp_path / "progress", "--connections", 1]
+        interrupt_restore(cluster, command, tmp_path / "progress", request_count=1)
+    result = run_command(cluster, *command)
+    assert ("Resuming" in result.stdout) == is_interrupted
+    errors = result.stderr
     assert "1 items are skipped" in errors
     assert "1 users are skipped" in errors
     assert "1 rows are skipped because a later row" in errors
