@@ -68,6 +68,7 @@ void Cluster::StartProcess(size_t machine) {
       .config = scenario_.config,
       .tuning = scenario_.tuning,
       .release = releases_.GetRelease(machine)};
+  machines_[machine].max_cluster_version = releases_.GetRelease(machine).cluster_versions.max;
   try {
     incarnation.node =
         node::StartNode(options, {*incarnation.process, *incarnation.transport, GetDisk(machine),
@@ -120,8 +121,8 @@ void Cluster::MaintainCache(Incarnation& incarnation) {
 
 void Cluster::HandleFatalError(size_t machine, const Error& error) {
   spdlog::info("{} exits: {}", GetNodeName(machine), error.what());
-  RequireThat(releases_.ReplaceRefusedRelease(machine, error) || allows_fatal_errors_ ||
-                  GetDisk(machine).IsDetached(),
+  RequireThat(releases_.ReplaceRefusedRelease(machine, machines_[machine].max_cluster_version, error) ||
+                  allows_fatal_errors_ || GetDisk(machine).IsDetached(),
               "{} exits: {}", GetNodeName(machine), error.what());
   KillProcess(machine);
   scheduler_.ScheduleEvent(1s, [this, machine] { StartProcess(machine); });

@@ -104,6 +104,7 @@ class Cluster {
     Disk disk;
     std::unique_ptr<Incarnation> incarnation;
     size_t address_owner = 0;
+    uint32_t max_cluster_version = 0;  // Of the release that the newest process runs.
   };
 
   // Stands for the memory monitor: it changes the cache's budget now and about once per second.

@@ -26,12 +26,12 @@ const Release& Releases::GetRelease(size_t machine) const {
   return entry == releases_.end() ? initial_release_ : entry->second;
 }
 
-bool Releases::ReplaceRefusedRelease(size_t machine, const Error& error) {
-  if (GetRelease(machine).cluster_versions.max >= highest_version_ ||
-      !std::string_view(error.what()).ends_with("start a newer release"))
+bool Releases::ReplaceRefusedRelease(size_t machine, uint32_t max_version, const Error& error) {
+  if (max_version >= highest_version_ || !std::string_view(error.what()).ends_with("start a newer release"))
     return false;
   CountProbe("fault.old_release_refused");
-  InstallRelease(machine, CreateRelease(highest_version_));
+  if (GetRelease(machine).cluster_versions.max < highest_version_)
+    InstallRelease(machine, CreateRelease(highest_version_));
   return true;
 }
 

@@ -22,9 +22,10 @@ class Releases {
   // The later processes of `machine` run `release`.
   void InstallRelease(size_t machine, Release release) { releases_[machine] = std::move(release); }
 
-  // Returns whether `error` rightly says that the release of `machine` is too old for the cluster. If so, it
-  // installs the cluster's release, as an operator would.
-  bool ReplaceRefusedRelease(size_t machine, const Error& error);
+  // Returns whether `error` rightly says that a process of `machine`, which supports cluster versions up to
+  // `max_version`, is too old for the cluster. If so, it installs the cluster's release as an operator would,
+  // unless an upgrade has done so since that process started.
+  bool ReplaceRefusedRelease(size_t machine, uint32_t max_version, const Error& error);
 
  private:
   void CheckTransaction(const metadata::MetadataTransaction& transaction);
