@@ -67,7 +67,7 @@ They are probably the rewrites of the rounds' rows that a nearly full disk asks 
 when a heartbeat is late. The coordinator's own transaction timed out behind those reads, its lease ended, and all lookups waited up to 8.7 s. It kept its term. This is not fixed: the reads are limited to about 1,700 per second in all, which two cores behind a tunnel apparently cannot serve.
 
 **The burst was paid twice**, because the cutoff fell between its two requests. A typical node was busy for 4 s in each merge step, a third of it in the kernel, and read about 200 MB from its disk without waiting for it.
-The slowest were 100% busy for 14 to 17 s, with a fifth of that stolen and half in the kernel. Their processes used over twice the median CPU time, for a reason that we did not find. They were not the nodes of the most popular users.
+The slowest were 100% busy for 14 to 17 s, with a fifth of that stolen and half in the kernel. Their processes used over twice the median CPU time, for a reason that we did not find. The first touch of pages that the host has not backed is a suspect. They were not the nodes of the most popular users.
 The finish step was kernel work too, not a wait for `fsync`.
 
 ## Slow hosts
@@ -92,5 +92,6 @@ which bounds its score for every metric by the Cauchy-Schwarz inequality. A bloc
 | One sample of 10M items, whose balls are large | 15.7 | 11.7 |
 | Eleven of them | 172 (11 times that) | 98 |
 | One sample of 200M items | About 310 (20 times the first row) | 207, of which about half is shared by all samples |
+| The 16 samples of 2B items | About 50,000 (extrapolated) | 15,500, in three passes of 2, 6 and 8 samples |
 
 Grouping similar users into panels would let fewer tiles pass, and pivots would skip most pairs. Both would make the check more like the index that it checks.
