@@ -70,4 +70,59 @@ A shard of the full size has 780,000 users, and its reverse table takes 1.6 to 2
 Reading its lists on all threads gained too little to keep (`bench/alternatives/parallel_list_scan`): 2.0 to 2.2 s instead of 2.1 to 2.4 s if they are spilled to the page cache, and 1.8 to 2.0 s instead of 1.6 to 1.9 s in memory.
 It may pay with a cold disk, which was not measured.
 
-Only separate machines can answer whether the lag stays below 5 s at the largest admitted load, when a destroyed machine closes no connection and the images come from cold disks. That run has not been made.
+Only separate machines can answer whether the lag stays below 5 s at the largest admitted load, when a destroyed machine closes no connection and the images come from cold disks. Two runs answered it: 3.2 s at 75% of the disk capacity and 3.4 s at 91%, of which the recovery phase took 29 and 63 ms and no rebuild ran
+([figures](../../docs/performance.md#faulty-nodes)). The second load was extrapolated from the first to 97% on 12 nodes, but filled them at 98% of its users, so a 13th node was added before the join.
+The machines had 8 GiB each and had written the images minutes earlier, so some of them may have come from the page cache.
+
+Without standbys, on builds up to release 0.3.0:
+
+Six machines of 8 cores hold 8.6 GB each (`--scaled 0.018 --workload separated`), with a snapshot every 2 s. Their network carries roughly 100 MB/s per machine. Each row is one run.
+
+| Fault of one node | Largest lag, s | Of that, roughly: loading its shards; rebuilding its partitions |
+|---|---|---|
+| Its disk hangs | 12.8 | 7; 5 |
+| Its peer port drops all packets | 11.9 | 5; 5 |
+| The same for another node | 16.1 | 5; 9 |
+
+The moves after the node's loss and return kept the lag below 1.7 s.
+
+## Loading shards
+
+These times are from one virtual machine of 8 cores with `separated` data, whose files may have been in the page cache. They cover the [shards](architecture.md#loading-shards); the partitions are rebuilt afterwards, and take several times as long.
+
+```sh
+bench/large_node.py --directory DIR --slice 0.003 --workload separated --threads 8
+bench/large_node.py --directory DIR --restart-threads 2 8
+```
+
+| Restart of one node | Threads | Seconds | GB/s |
+|---|---|---|---|
+| 64 shards, 3.0 GB | 2 | 3.7 to 4.0 | 0.8 |
+| | 8 | 1.5 to 2.0 | 1.5 to 2.0 |
+| One shard of 780,000 users and 5.2M items (`--slice 0.0026 --shard-count 1`) | 8 | 3.6 to 4.1 | 0.7 |
+
+By extrapolation, 32 threads load faster than a local SSD reads: the 86 GB of a full-size node take 43 s at 2 GB/s, and up to twice as long just before their checkpoints are due.
+
+On four nodes of 2 threads and 2.1 GB under a steady load, the epochs that switched in new backups and a returning node's shards took at most 0.03 s. That node's return left the lag below 1 s and the lookup p99 at most 2.5 ms (one run).
+
+## Storms
+
+Each storm arrives 1 s before a scheduled cutoff, on three one-thread nodes with 53,000 fans each. Core-seconds are those beyond steady snapshots, and include the two snapshots after a burst.
+The runs had five cores of an overloaded AMD EPYC with AVX-512 VNNI and their files in memory. Each figure is from one run with verified lists. Two further runs on a disk gave 2.3 and 2.5 s
+for the burst, and 2.5 and 2.9 s for the loose one, with about the same core-seconds.
+
+```
+python3 bench/storms.py three=viral,viral-loose,viral-sustained --snapshot-interval 7s
+```
+
+| Storm | Lag, s | Core-seconds | Write p99, ms | The same for 0.5.1 |
+|---|---|---|---|---|
+| Burst | 1.8 | 7.0 | 48 | 2.0; 27.7; 7,538 |
+| Its takedown | 0.1 | 1.5 | 10 | 0.9; 5.1; 53 |
+| A loose burst | 2.1 | 7.6 | 49 | 2.0; 28.4; 8,136 |
+| A burst over three snapshots | 1.3 | 14.9 | 33 | 1.5; 29.9; 1,022 |
+
+Release 0.5.1 made the writes wait, and so spread a burst over several snapshots. Without VNNI, the search of a fan takes about twice as long.
+
+A window edge costs time per list that loses an entry. On one core with the full size's 780,000 users in memory, the list edits for 2.1M expired items take 0.36 s, or 5.4 µs per list
+(`engine_benchmark --benchmark_filter=MergeAndReplicate/shards:10/`).
