@@ -8,10 +8,12 @@
 ## design
 
 - [The block filter on AMX tiles](design/amx-filter.md)
+- [The ARM build](design/arm-build.md)
 - [Conditioning the axes of inner products](design/axis-conditioning.md)
 - [The baseline](design/baseline.md)
 - [Measure the relatives of the storms, and what a writer sees](design/benchmark-scenarios.md)
 - [The bytes and reads of a fan](design/burst-deltas.md)
+- [A fan's edit without postings](design/burst-lists.md)
 - [One round per burst](design/burst-pacing.md)
 - [A flat scan for a burst's fans](design/burst-search.md)
 - [Change records as bitmaps](design/change-record-bitmaps.md)
@@ -20,7 +22,7 @@
 - [Rolling upgrades by one cluster version](design/cluster-version.md)
 - [Lists with a cold part](design/cold-lists.md)
 - [One scheduler for the shards' histories](design/compaction-scheduler.md)
-- [Cones: measured, not built](design/cones.md)
+- [Cones](design/cones.md)
 - [Longer lists for users that consume theirs](design/consumer-reserves.md)
 - [One compare-and-swap key, and leases by observation](design/coordination.md)
 - [Unlinked files, full file systems and the directory lock](design/data-directory.md)
@@ -34,12 +36,15 @@
 - [Exclusions, ad hoc searches and changed users in the engine](design/exclusions.md)
 - [Client buffers, JSON and payload copies](design/front-end.md)
 - [Preparing the full size](design/full-size-preparation.md)
+- [The full-size run](design/full-size-run.md)
 - [Import, resuming and backup](design/import-and-backup.md)
 - [Refits and tree maintenance that follow a budget](design/incremental-refit.md)
+- [Index images](design/index-images.md)
 - [The initial join](design/initial-join.md)
 - [Load items on all threads](design/item-load.md)
 - [The Kafka example](design/kafka-example.md)
 - [The filter and the join](design/kernel.md)
+- [Labels in the capacity model](design/label-admission.md)
 - [Labels and filters in the interfaces](design/label-interfaces.md)
 - [Labels and filters in the engine](design/labels-and-filters.md)
 - [One node of 32 threads](design/large-node.md)
@@ -51,6 +56,7 @@
 - [Measurements of the whole cluster](design/measurements.md)
 - [3 million users and 20 million items under a real memory limit](design/memory-limit.md)
 - [Metadata members: identity, damaged logs, quorum size and browsers](design/metadata-members.md)
+- [Switching readers to another cluster](design/model-switch.md)
 - [One prediction of a node's usage](design/node-usage.md)
 - [Pace writes by the measured time of rounds](design/pacing.md)
 - [Exports in pages, and their leases](design/paged-export.md)
@@ -63,6 +69,7 @@
 - [One policy decides on quarantines](design/quarantine-policy.md)
 - [Readiness, and the state of the metadata members](design/readiness.md)
 - [Moving partitions: a lost node, a joining node and a replan](design/recovery.md)
+- [Redis Cluster clients](design/redis-cluster.md)
 - [Comparisons of earlier releases](design/release-comparisons.md)
 - [Removals: finding the lists that hold a removed item](design/removals.md)
 - [Keep request tokens in sorted runs on the nodes' disks](design/request-tokens.md)
@@ -79,6 +86,7 @@
 - [The history of snapshots](design/snapshot-history.md)
 - [Directories that show the design](design/source-layout.md)
 - [Sparse users: resident copies or a separate group](design/sparse-users.md)
+- [Standby shards and standby owners](design/standbys.md)
 - [Searches split by subtree](design/subtree-search.md)
 - [Importing tables](design/table-import.md)
 - [Removed IDs: a broadcast against targeted messages](design/targeted-removals.md)
@@ -113,6 +121,7 @@
 
 - [InvalidError after applied rows](fixes/clients/client-errors-after-applied-rows.md)
 - [Clients fail over from every wait](fixes/clients/clients-fail-over-from-every-wait.md)
+- [Cluster clients stay on a node that is cut off](fixes/clients/cluster-clients-stay-on-a-cut-off-node.md)
 - [The example feed repeated pages](fixes/clients/feed-example-repeated-pages.md)
 - [A command ignored --retry-timeout if the outage began before it started](fixes/clients/first-connection-not-retried.md)
 - [A follower with an iterator of shards missed changes](fixes/clients/follow-changes-shard-iterator.md)
@@ -141,7 +150,7 @@
 
 ## fixes/disk
 
-- [A new node with a smaller disk can make the cluster full (open)](fixes/disk/added-smaller-disk.md)
+- [A new node with a smaller disk made the cluster full](fixes/disk/added-smaller-disk.md)
 - [A new coordinator drained a full cluster](fixes/disk/capacity-after-failover.md)
 - [The records of KNN.CHANGES took the rounds' room](fixes/disk/change-records-fill-disks.md)
 - [Deltas grow without snapshots](fixes/disk/deltas-without-snapshots.md)
@@ -252,6 +261,7 @@
 - [A hung disk fails forwarded lookups of resident lists (open)](fixes/lookups/hung-disk-blocks-resident-lookups.md)
 - [Lookups on a node with a hung disk grew its memory without a bound](fixes/lookups/hung-disk-lookup-backlog.md)
 - [Two failovers forgot a read lease](fixes/lookups/inherited-read-leases.md)
+- [Lookups never returned to the read lease](fixes/lookups/lease-convoy.md)
 - [A backup lost its lease during a failover](fixes/lookups/lease-expired-during-failover.md)
 - [`snapknn lookup` exceeded the limits of one request](fixes/lookups/lookup-command-reply-limit.md)
 - [Lookups held more than their replies](fixes/lookups/lookup-memory.md)
@@ -277,6 +287,7 @@
 - [A burst of one topic exceeded the memory limit of its group](fixes/memory/items-of-one-group.md)
 - [Parsing text took several times its size](fixes/memory/json-parser-memory.md)
 - [Very large sets of exclusions exceed the memory limit](fixes/memory/large-exclusion-sets.md)
+- [A late memory check let a node exceed its limit](fixes/memory/late-memory-check.md)
 - [A small member gets no shards after the data has shrunk (open)](fixes/memory/member-keeps-lacking-memory.md)
 - [Many shards per node exceeded the memory limit](fixes/memory/memory-of-many-shards.md)
 - [One filled disk stopped all inserts](fixes/memory/one-undersized-node-stops-inserts.md)
