@@ -1,6 +1,7 @@
 #include "base/thread_pool.h"
 
 #include <pthread.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <atomic>
@@ -20,6 +21,8 @@ ThreadPool::ThreadPool(size_t thread_count, int niceness)
       }) {}
 
 ThreadPool::ThreadPool(size_t thread_count, const std::function<void()>& configure_thread) {
+  // The library creates its logger on the first use, under a guard that the thread sanitizer cannot see.
+  spdlog::default_logger_raw();
   for (size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, configure_thread](const std::stop_token& stop) {
       configure_thread();
