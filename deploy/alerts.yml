@@ -1,4 +1,4 @@
-# Example Prometheus alerts for one cluster, scraped as the job "snapknn". See docs/monitoring.md.
+# Example Prometheus alerts for one cluster, scraped as the job "snapknn". See docs/manual/monitoring.md.
 # Every node reports the cluster's metrics, hence max by (job).
 groups:
   - name: snapknn

@@ -1,5 +1,5 @@
 # Three metadata members and four nodes, with TLS and passwords, in any namespace. The pods need the image of
-# Containerfile and the secret snapknn-tls. docs/deployment.md shows how to create both.
+# Containerfile and the secret snapknn-tls. docs/manual/deployment.md shows how to create both.
 apiVersion: v1
 kind: Service
 metadata:

@@ -98,7 +98,7 @@ def main() -> None:
         print_step("Comparing sampled lists with brute force")
         run_snapknn(client, "verify")
         print_step("Stopping the cluster")
-    print("Done. docs/quick-start.md does the same with your own data.")
+    print("Done. docs/manual/quick-start.md does the same with your own data.")
 
 
 if __name__ == "__main__":

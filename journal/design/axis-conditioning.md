@@ -7,7 +7,7 @@ a snapshot cost 8 to 17 times more than in weeks. The codes of a tree or a chunk
 
 ## Decision
 
-A fit shifts and rescales such axes, which preserves the ranking; [docs/kernel.md](../../docs/kernel.md) has the rule and the proof. Other axes stay as they are, because users and items
+A fit shifts and rescales such axes, which preserves the ranking; [docs/internals/kernel.md](../../docs/internals/kernel.md) has the rule and the proof. Other axes stay as they are, because users and items
 of one topic should remain close. The factor depends on both sides, so an index samples its queries, and each index of a region starts with a sample of the other's rows.
 The planner ignores the same axes, since cells that divide the time would send all new items to one region.
 

@@ -21,7 +21,7 @@ the baseline has no cells, and prefixes already make most scanned pairs cheap. N
 
 ## What was built
 
-[docs/kernel.md](../../docs/kernel.md#cones) has the design and the proofs. Cones are subtrees of the background cell's tree, so a query is still encoded once. A cell per cone would encode it 2,048 times.
+[docs/internals/kernel.md](../../docs/internals/kernel.md#cones) has the design and the proofs. Cones are subtrees of the background cell's tree, so a query is still encoded once. A cell per cone would encode it 2,048 times.
 The figures are core-seconds of `join_benchmark flat --slice 0.1 --nodes 12 --threads 4`, with 17M items and 7.5M balls: single runs on a busy AMD Zen 5 VM with `avx512_vnni`. All checksums were equal.
 
 | Step | Match | Search at home | Search for other regions | Scanned pairs of the three |

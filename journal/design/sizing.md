@@ -34,7 +34,7 @@ are the estimator's measurements of the same loads. All figures are core-seconds
 | 300,000 users, 15,000 updates | 6.45 | 3.49 | 180 µs per update |
 | The initial join of 300,000 users | 138 to 147 | 95 | 150 µs per user |
 | 30,000 users, 100 inserts, 15 updates, a schedule of 10 s | 4.9 | | 0.04 cores per node |
-| The same with 40,000 lookups per second | 15.2 | | 26 µs per lookup. The estimate uses the 11 µs that docs/lookups.md has for the full rate, where fewer lookups wake a thread |
+| The same with 40,000 lookups per second | 15.2 | | 26 µs per lookup. The estimate uses the 11 µs that docs/internals/lookups.md has for the full rate, where fewer lookups wake a thread |
 
 One run was not used for the constants: 300,000 users, 100,000 inserts and 15,000 updates, with a schedule of 30 s. It took 26.1 core-seconds, and the model gives 28.6.
 

@@ -16,7 +16,7 @@ unreachable, and the other may have come back old.
 | The nodes' revision files | They lag by up to a second, only the coordinator's is current, and their disks can be old too |
 | Live node processes record every commit in memory | Chosen. One round trip per transaction, and no sync |
 
-[Metadata members](../../docs/metadata.md#recovering-with-a-majority) describes the result. These first drafts were wrong on paper:
+[Metadata members](../../docs/internals/metadata.md#recovering-with-a-majority) describes the result. These first drafts were wrong on paper:
 
 | Draft | Flaw | Fix |
 |---|---|---|

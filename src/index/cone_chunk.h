@@ -1,4 +1,5 @@
-// The queries of a chunk relative to the cones of a cell. docs/kernel.md derives both of its bounds.
+// The queries of a chunk relative to the cones of a cell. docs/internals/kernel.md derives both of its
+// bounds.
 #pragma once
 
 #include "index/cell.h"

@@ -1,6 +1,6 @@
 // Lines through a cell's center, each of which is the axis of a group of rows with similar directions. The
 // map from a residual to its position along an axis and its distance from it increases no distance, so a box
-// in these two coordinates bounds the distance to its rows. docs/kernel.md has the proof.
+// in these two coordinates bounds the distance to its rows. docs/internals/kernel.md has the proof.
 #pragma once
 
 #include "index/aligned_vector.h"

@@ -1,5 +1,5 @@
 // Saves the item and ball indexes of a region as sections of bytes, and loads them without encoding a row.
-// docs/index-images.md describes the design.
+// docs/internals/index-images.md describes the design.
 #pragma once
 
 #include <deque>

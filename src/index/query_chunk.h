@@ -1,5 +1,5 @@
 // Queries that are encoded around one cell's center with one scale, and the margins that make the tests on
-// their codes exact. docs/kernel.md derives the margins.
+// their codes exact. docs/internals/kernel.md derives the margins.
 #pragma once
 
 #include "index/cell.h"

@@ -13,7 +13,8 @@ struct QueryCover {
   std::vector<uint32_t> uncovered_indices;
 };
 
-// `queries` are items that are mapped for the balls of `codes`. docs/kernel.md derives the tolerances.
+// `queries` are items that are mapped for the balls of `codes`. docs/internals/kernel.md derives the
+// tolerances.
 QueryCover CoverQueries(const CodeGeneration& codes, const QueryPoints& queries, size_t min_member_count);
 
 }  // namespace snapknn::index

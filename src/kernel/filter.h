@@ -1,4 +1,5 @@
-// The filters that test a list of queries against one block of rows. docs/kernel.md shows why no hit fails.
+// The filters that test a list of queries against one block of rows. docs/internals/kernel.md shows why no
+// hit fails.
 #pragma once
 
 #include <cstddef>

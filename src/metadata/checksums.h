@@ -1,4 +1,5 @@
-// The checksums of the metadata, which etcd itself stores without any. docs/formats.md defines them.
+// The checksums of the metadata, which etcd itself stores without any. docs/internals/formats.md defines
+// them.
 #pragma once
 
 #include <map>

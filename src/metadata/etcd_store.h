@@ -1,4 +1,4 @@
-// The MetadataStore of a real cluster. docs/formats.md describes the keys.
+// The MetadataStore of a real cluster. docs/internals/formats.md describes the keys.
 #pragma once
 
 #include <boost/asio/any_io_executor.hpp>

@@ -1,4 +1,4 @@
-// Voronoi cells, and a bound on the cells that a ball crosses. docs/partitioning.md has the proof.
+// Voronoi cells, and a bound on the cells that a ball crosses. docs/internals/partitioning.md has the proof.
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -52,7 +52,7 @@ SampleSizes GetSampleSizes(Space space, uint32_t node_count, uint64_t max_bytes 
 
 // The result depends only on the input. There are at most node_count regions, fewer than requested if the
 // sample has too few distinct items, and one if it has none. Without balls, there are about sqrt(node_count).
-// docs/partitioning.md has the cost model.
+// docs/internals/partitioning.md has the cost model.
 PlannerOutput CreatePlan(const PlannerInput& input, ParallelRunner& runner);
 
 }  // namespace snapknn::partition

@@ -1,5 +1,5 @@
-// Reads and writes the JSON of label sets and filters, which docs/filters.md describes. The parsers throw
-// Error(kInvalid) with the cause, and return the encodings of protocol/labels.h.
+// Reads and writes the JSON of label sets and filters, which docs/manual/filters.md describes. The parsers
+// throw Error(kInvalid) with the cause, and return the encodings of protocol/labels.h.
 #pragma once
 
 #include <cstdint>

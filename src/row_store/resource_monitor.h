@@ -1,5 +1,5 @@
 // Keeps a real node within its memory limit, by giving the row cache the memory that nothing else needs.
-// docs/limits.md describes the policy.
+// docs/internals/limits.md describes the policy.
 #pragma once
 
 #include <atomic>

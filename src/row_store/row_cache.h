@@ -1,4 +1,5 @@
-// Decides which chunks of a node's row stores stay in memory. docs/row-store.md describes the design.
+// Decides which chunks of a node's row stores stay in memory. docs/internals/row-store.md describes the
+// design.
 #pragma once
 
 #include <absl/functional/function_ref.h>

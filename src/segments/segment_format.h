@@ -1,4 +1,5 @@
-// A segment is an immutable file of separately checksummed sections. docs/formats.md gives the layout.
+// A segment is an immutable file of separately checksummed sections. docs/internals/formats.md gives the
+// layout.
 #pragma once
 
 #include <compare>

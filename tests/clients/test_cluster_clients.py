@@ -149,7 +149,7 @@ def test_readers_follow_a_switch_and_its_rollback(start_cluster, request, tmp_pa
 
 @pytest.mark.parametrize("index", range(3), ids=["redis-py", "ioredis", "node-redis"])
 def test_examples_of_the_manual(example_cluster, index):
-    page = (REPOSITORY_DIRECTORY / "docs/redis-cluster.md").read_text()
+    page = (REPOSITORY_DIRECTORY / "docs/manual/redis-cluster.md").read_text()
     (python_source,) = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
     decoder, *node_sources = re.findall(r"```js\n(.*?)```", page, re.DOTALL)
     if index > 0 and not HAS_NODE_CLIENTS:

@@ -170,7 +170,7 @@ def check_archive(path, directory):
     revision = get_revision(path)
     history, last_write = create_history(revision)
     deleted_vector = history[0].user_vectors[105]
-    # This is the header of the edit that gave user 105 its first list, of 21 entries (docs/formats.md).
+    # The header of the edit that gave user 105 its first list, of 21 entries (docs/internals/formats.md).
     deleted_user_edit = struct.pack("<QBHH", 105, 6, 0, 21)
     if revision < PACKED_COMPACTION_REVISION:
         assert count_files_with_bytes(directory / "cluster", deleted_user_edit) > 0

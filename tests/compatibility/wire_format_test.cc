@@ -60,8 +60,9 @@ TEST(WireFormatTest, EverySampleIsPinned) {
       std::ofstream(kPinnedPath, std::ios::app)
           << GetCurrentRelease().cluster_versions.max << ' ' << name << " = " << value << '\n';
     } else {
-      ADD_FAILURE() << name
-                    << " is new. If it follows docs/upgrades.md, run this test with SNAPKNN_PIN_SAMPLES=1";
+      ADD_FAILURE()
+          << name
+          << " is new. If it follows docs/manual/upgrades.md, run this test with SNAPKNN_PIN_SAMPLES=1";
     }
   }
 }

@@ -1,1 +1,1 @@
-"""Fault injection and the history checker. docs/verification.md describes how to run them."""
+"""Fault injection and the history checker. docs/internals/verification.md describes how to run them."""

@@ -1,4 +1,4 @@
-"""An old or empty disk must not erase acknowledged metadata. docs/metadata.md describes the protocol."""
+"""An old or empty disk must not erase acknowledged metadata. docs/internals/metadata.md has the protocol."""
 
 import http.client
 import os

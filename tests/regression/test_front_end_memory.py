@@ -103,7 +103,7 @@ def test_largest_lookup_as_text(start_cluster):
 
 
 def test_pipelined_lookups(start_cluster):
-    """docs/limits.md gives requests and replies a sixteenth of the limit. This allows twice that."""
+    """docs/internals/limits.md gives requests and replies 1/16 of the limit. This allows twice that."""
     cluster = start_cluster_with_lists(start_cluster, 10**9, node_count=4)
     node = cluster.cluster.list_processes("node")[0]
     initial_bytes = node.read_peak_resident_bytes()

@@ -1,4 +1,4 @@
-"""Runs the health check of docs/operations.md as it is written."""
+"""Runs the health check of docs/manual/operations.md as it is written."""
 
 import os
 import re
@@ -12,7 +12,9 @@ from tests.support.cluster import BINARY, REPOSITORY_DIRECTORY
 
 
 def run_health_check(cluster):
-    section = (REPOSITORY_DIRECTORY / "docs/operations.md").read_text().partition("## Checking a cluster")[2]
+    section = (
+        (REPOSITORY_DIRECTORY / "docs/manual/operations.md").read_text().partition("## Checking a cluster")[2]
+    )
     command = re.search(r"```\w*\n(.*?)```", section, re.DOTALL)[1]
     return subprocess.run(
         ["bash", "-c", f'snapknn() {{ "$BINARY" "$@"; }}\n{command}'],

@@ -96,7 +96,7 @@ def test_two_members_recover_over_a_slow_link(tmp_path):
 @run_in_namespaces
 def test_member_rejoins_behind_the_documented_firewall(tmp_path):
     bed = create_testbed(tmp_path)
-    page = (REPOSITORY_DIRECTORY / "docs/deployment.md").read_text()
+    page = (REPOSITORY_DIRECTORY / "docs/manual/deployment.md").read_text()
     (port_users,) = re.findall(r"^\|[^|]*\b7379\b[^|]*\|[^|]*\| (.*) \|$", page, re.MULTILINE)
     if "member" not in port_users.lower():
         addresses = ", ".join(member.address for member in bed.members)

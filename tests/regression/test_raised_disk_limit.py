@@ -1,4 +1,4 @@
-"""The rolling restart of docs/operations.md raises --disk-limit of a full cluster."""
+"""The rolling restart of docs/manual/operations.md raises --disk-limit of a full cluster."""
 
 import contextlib
 import http.client

@@ -84,7 +84,7 @@ def test_alerts_and_documentation_name_real_metrics(loaded_cluster):
         return set(re.findall(r"snapknn_\w+", (REPOSITORY_DIRECTORY / path).read_text()))
 
     assert {name.removesuffix("_bucket") for name in find_names("deploy/alerts.yml")} <= families
-    assert find_names("docs/monitoring.md") == families
+    assert find_names("docs/manual/monitoring.md") == families
 
 
 def test_status_has_the_version_of_each_node(loaded_cluster):

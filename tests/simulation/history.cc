@@ -12,8 +12,8 @@ namespace {
 
 using Mode = node::LookupRequest::Mode;
 
-// docs/guarantees.md allows a window to start 500 ms, plus the delay of a heartbeat, before its write was
-// sent.
+// docs/manual/guarantees.md allows a window to start 500 ms, plus the delay of a heartbeat, before its write
+// was sent.
 constexpr int64_t kWindowToleranceMs = 1000;
 
 void RequireEqual(std::string_view name, uint64_t actual, uint64_t expected) {

@@ -1,4 +1,4 @@
-// The `simulate` command. See docs/simulation.md.
+// The `simulate` command. See docs/internals/simulation.md.
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 

@@ -1,4 +1,4 @@
-"""The data model of docs/api.md, by brute force. It shares no code with the engine."""
+"""The data model of docs/manual/api.md, by brute force. It shares no code with the engine."""
 
 import itertools
 from collections import defaultdict

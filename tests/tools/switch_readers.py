@@ -23,7 +23,7 @@ from tests.support.client import CONNECTION_ERRORS, Client, wait_until
 from tests.support.cluster import REPOSITORY_DIRECTORY
 
 K, USER_COUNT, ITEM_COUNT = 3, 32, 20_000
-MANUAL = (REPOSITORY_DIRECTORY / "docs/switching.md").read_text()
+MANUAL = (REPOSITORY_DIRECTORY / "docs/manual/switching.md").read_text()
 _SCORE_OFFSETS = {0: "v1", 1000**2: "v2"}
 
 

@@ -70,7 +70,9 @@ def test_debian_package_contents(package_directory):
         assert all((root / path.lstrip("/")).is_file() for path in command.groups())
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/python.md", "docs/http.md", "docs/filters.md"])
+@pytest.mark.parametrize(
+    "page", ["README.md", "docs/manual/python.md", "docs/manual/http.md", "docs/manual/filters.md"]
+)
 def test_page_runs_with_the_packages(package_directory, tmp_path, page):
     run_page(page, tmp_path, package_directory / "environment/bin", package_directory / "root/usr/bin")
 
@@ -82,4 +84,4 @@ def test_manual_runs_from_a_git_url(tmp_path):
     run_program("git", "clone", "--quiet", url, tmp_path / "clone")
     run_program("make", "-C", tmp_path / "clone", "build")
     client_directory = install_client(tmp_path / "environment", f"git+{url}#subdirectory=clients/python")
-    run_page("docs/python.md", tmp_path / "work", client_directory, tmp_path / "clone/build/release")
+    run_page("docs/manual/python.md", tmp_path / "work", client_directory, tmp_path / "clone/build/release")

@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, while the Python client writes and looks up."""
+"""The procedures of docs/manual/operations.md, while the Python client writes and looks up."""
 
 import concurrent.futures
 import contextlib

@@ -1,4 +1,4 @@
-"""Runs the recipes of docs/switching.md, with librdkafka's mock cluster as the log."""
+"""Runs the recipes of docs/manual/switching.md, with librdkafka's mock cluster as the log."""
 
 import concurrent.futures
 import contextlib

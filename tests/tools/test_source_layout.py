@@ -1,4 +1,4 @@
-"""The includes in src/ follow the table "Source layout" of docs/architecture.md."""
+"""The includes in src/ follow the table "Source layout" of docs/internals/architecture.md."""
 
 import re
 from pathlib import Path
@@ -10,7 +10,9 @@ SOURCE_DIRECTORY = REPOSITORY_DIRECTORY / "src"
 
 def read_layer_indexes():
     """Maps each directory to its layer index. A subdirectory in the column "Job" shares its parent's."""
-    table = (REPOSITORY_DIRECTORY / "docs/architecture.md").read_text().partition("## Source layout")[2]
+    table = (
+        (REPOSITORY_DIRECTORY / "docs/internals/architecture.md").read_text().partition("## Source layout")[2]
+    )
     indexes = {}
     for names, job in re.findall(r"^\| (`.*?`) \| (.*) \|$", table, re.M):
         for directory in re.findall(r"[\w/]+", names):

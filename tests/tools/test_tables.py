@@ -276,7 +276,7 @@ def test_quick_start_goes_from_parquet_to_a_feed(tmp_path):
     source_directory = REPOSITORY_DIRECTORY / "clients/python/src"
     (python := bin_directory / "python3").touch(0o700)
     python.write_text(f'#!/bin/sh\nPYTHONPATH="{source_directory}" exec "{sys.executable}" "$@"\n')
-    run_page("docs/quick-start.md", tmp_path, bin_directory)
+    run_page("docs/manual/quick-start.md", tmp_path, bin_directory)
     assert parquet.read_metadata(tmp_path / "lists/neighbors.parquet").num_rows == 10_000
 
 

@@ -1,6 +1,6 @@
 # The switch to a retrained model lost exclusions
 
-**Found by** a model tester who followed docs/operations.md. The new cluster listed an excluded item and had no offsets, and `verify` passed.
+**Found by** a model tester who followed docs/manual/operations.md. The new cluster listed an excluded item and had no offsets, and `verify` passed.
 
 **Cause.** The steps copied only vectors and expire times, and no test ran them.
 

@@ -7,7 +7,7 @@ before each restart, and only the fourth restart could end the quarantine.
 
 **Cause.** `Capacity::FindUndersizedDisks` takes a limit below half of the median for a fault if it makes the cluster full, and the median changes during the procedure.
 
-**Fix.** The [procedure](../../../docs/operations.md#rolling-restart) restarts such a node at once. The code is unchanged: the coordinator cannot tell that node from one whose small disk would stop all inserts for good.
+**Fix.** The [procedure](../../../docs/manual/operations.md#rolling-restart) restarts such a node at once. The code is unchanged: the coordinator cannot tell that node from one whose small disk would stop all inserts for good.
 
 **Test.** `tests/regression/test_raised_disk_limit.py` runs the procedure through that quarantine. It passes with the code before the change too.
 

@@ -1,6 +1,6 @@
 # The health check passed without a status
 
-**Found by** a model tester of the operator's procedures. On Debian 12, the check of docs/operations.md exited with 0 while its endpoint, the metadata quorum or the
+**Found by** a model tester of the operator's procedures. On Debian 12, the check of docs/manual/operations.md exited with 0 while its endpoint, the metadata quorum or the
 whole cluster was down.
 
 **Cause.** A pipeline has the exit status of its last command. A failed `status --json` prints nothing, and `jq -e` 1.6 accepts empty input. No test ran the documented text.

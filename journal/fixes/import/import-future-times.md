@@ -14,7 +14,7 @@ time_columns.cc counts each unread column's future times. embedded_fields.cc als
 column with times are now sent to the importer, since the first one shows nothing about the rest.
 
 Refusing every future value would refuse ordinary tables: barcodes and 32-bit IDs are Unix times of later decades, catalogues have release dates, and 9999-12-31 means never.
-docs/import.md has the resulting rule. A colon needs a key that prose would not have, so `Offer expires: 2030-01-01` in a description is accepted.
+docs/manual/import.md has the resulting rule. A colon needs a key that prose would not have, so `Offer expires: 2030-01-01` in a description is accepted.
 
 A model tester of that fix showed that it refused ordinary tables: Snowflake IDs read as nanoseconds, `clip_end_ns` as seconds, `byte_end` had one value in the range, and captions such as
 `my deadline -> 2 hours` looked like fields. The name now limits the unit, an end column must consist of times, and a field must not have a word on either side. Parquet sends all values only beside a future time.

@@ -1,6 +1,6 @@
 # The identity of a Kafka log, and its gaps
 
-**Found by** a reading of docs/kafka.md, which admitted two kinds of recreated topic whose messages were skipped, and by a model tester of the connectors.
+**Found by** a reading of docs/manual/kafka.md, which admitted two kinds of recreated topic whose messages were skipped, and by a model tester of the connectors.
 
 | Symptom | Cause | Fix |
 |---|---|---|

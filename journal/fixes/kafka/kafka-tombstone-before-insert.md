@@ -8,7 +8,7 @@ also ends its exclusions.
 
 **Fix.** The request ends, with its offset, before an insert of a user that it deletes. A consumer that is killed between the two requests resumes at the insert.
 
-Kafka's compaction can remove such a tombstone before any consumer reads it. The example cannot detect that, so docs/kafka.md names the topic settings that prevent it.
+Kafka's compaction can remove such a tombstone before any consumer reads it. The example cannot detect that, so docs/manual/kafka.md names the topic settings that prevent it.
 
 **Test.** `test_tombstone_ends_the_exclusions_of_a_user_that_the_same_batch_inserts_again`, which failed before the fix.
 

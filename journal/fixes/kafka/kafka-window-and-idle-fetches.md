@@ -9,4 +9,4 @@ and new messages have arrived.
 ## Compacted topics
 
 This was analyzed, not reproduced. A consumer that is behind can miss a tombstone. It sees only a gap in the offsets, which transaction markers
-and harmless compaction leave too, so it cannot stop at one. docs/kafka.md names the topic settings that prevent it.
+and harmless compaction leave too, so it cannot stop at one. docs/manual/kafka.md names the topic settings that prevent it.

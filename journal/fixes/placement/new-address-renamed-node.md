@@ -6,7 +6,7 @@
 
 **Cause.** The default name is the advertised peer address. Under its new name the node is no member, and new nodes join only while a majority of the members is live.
 
-**Fix.** The status names the remedy, `--name` with the former name, and docs/operations.md and deploy/node.toml have the procedure. The operator still has to apply it.
+**Fix.** The status names the remedy, `--name` with the former name, and docs/manual/operations.md and deploy/node.toml have the procedure. The operator still has to apply it.
 
 | Rejected option | Reason |
 |---|---|

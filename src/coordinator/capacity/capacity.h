@@ -1,5 +1,5 @@
 // Decides whether the cluster can take more data, and still have the memory and the disk space to lose a
-// node or a failure domain. docs/limits.md describes the rules.
+// node or a failure domain. docs/internals/limits.md describes the rules.
 //
 // The demand follows from the counts of the live rows. The nodes' measurements only add what the model cannot
 // explain, so memory that removals have left for reuse does not count as data.

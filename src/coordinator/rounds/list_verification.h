@@ -1,5 +1,5 @@
 // Tracks the one search of each user that repairs the lists that an earlier release may have stored wrong. No
-// snapshot is published before it is complete. docs/formats.md describes it.
+// snapshot is published before it is complete. docs/internals/formats.md describes it.
 #pragma once
 
 #include "coordinator/state/step_caller.h"

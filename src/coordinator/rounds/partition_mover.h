@@ -1,5 +1,5 @@
 // Brings partitions to the members that lack them: at once if the rounds need them, and otherwise between the
-// rounds, while their old owners still serve. docs/partitioning.md describes both.
+// rounds, while their old owners still serve. docs/internals/partitioning.md describes both.
 #pragma once
 
 #include "coordinator/placement/partition_transfer.h"

@@ -83,7 +83,7 @@ class ClusterState {
   }
 
   pb::Head head;
-  // docs/formats.md gives each table's key and the lifetime of its rows.
+  // docs/internals/formats.md gives each table's key and the lifetime of its rows.
   Table<pb::TermHistory> term_history{"lineage/"};
   Table<pb::Placement> placement{"placement/"};
   Table<pb::LogRecord> log{"log/"};

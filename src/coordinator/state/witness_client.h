@@ -1,5 +1,6 @@
 // Records each of the coordinator's commits in the memory of a few live nodes before anyone learns of it.
-// With their reports, a majority of the metadata members can recover without the others (docs/metadata.md).
+// With their reports, a majority of the metadata members can recover without the others
+// (docs/internals/metadata.md).
 #pragma once
 
 #include <set>

@@ -1,5 +1,5 @@
 // The files of an image: a base with the sections of index::IndexImageWriter, and logs of frames. Only the
-// build that wrote them reads them. docs/index-images.md describes the format.
+// build that wrote them reads them. docs/internals/index-images.md describes the format.
 #pragma once
 
 #include <map>

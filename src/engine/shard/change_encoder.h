@@ -1,5 +1,6 @@
 // Encodes the users of a shard that a snapshot changed: as an array of IDs, or as a bitmap over an ID table.
-// An ID table lists the shard's users, and is part of the section of one snapshot (docs/formats.md).
+// An ID table lists the shard's users, and is part of the section of one snapshot
+// (docs/internals/formats.md).
 #pragma once
 
 #include <absl/functional/function_ref.h>

@@ -7,7 +7,8 @@
 namespace snapknn::engine {
 namespace {
 
-// A stored row has this many bytes beside its vector and its list. docs/formats.md lists the fields.
+// A stored row has this many bytes beside its vector and its list. docs/internals/formats.md lists the
+// fields.
 constexpr double kItemHeaderBytes = 17;
 constexpr double kUserHeaderBytes = 45;
 

@@ -2,7 +2,7 @@
 //
 // Every commit must be on the disks of a majority of the configured members. With five or more, a member's
 // previous voter is therefore removed only after its new one is promoted. With three, it may be removed
-// first, because two voters always remain. docs/metadata.md has the argument.
+// first, because two voters always remain. docs/internals/metadata.md has the argument.
 #pragma once
 
 #include "metadata/etcd_client.h"

@@ -1,5 +1,5 @@
-// The decisions of a supervisor, as functions of the states that the members report. docs/metadata.md argues
-// their safety.
+// The decisions of a supervisor, as functions of the states that the members report.
+// docs/internals/metadata.md argues their safety.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,5 @@
-// Runs one etcd member so that an old or empty disk never votes. docs/metadata.md describes the protocol.
+// Runs one etcd member so that an old or empty disk never votes. docs/internals/metadata.md describes the
+// protocol.
 //
 // A member cannot know that its disk is old, so it never restarts etcd under a previous identity. It rejoins
 // a live quorum as a new learner. Without a quorum, the members stop, copy the most advanced log and start a

@@ -1,4 +1,4 @@
-// The Prometheus metrics of a node. docs/monitoring.md lists them.
+// The Prometheus metrics of a node. docs/manual/monitoring.md lists them.
 #pragma once
 
 #include "server/front_end.h"

@@ -1,4 +1,4 @@
-// Parses the keys of GET and MGET. docs/redis-cluster.md has their syntax.
+// Parses the keys of GET and MGET. docs/manual/redis-cluster.md has their syntax.
 #pragma once
 
 #include "server/resp/command_arguments.h"

@@ -22,7 +22,7 @@ struct LookupFormat {
   // In place of the entries: one presence byte per user, then all IDs and all scores, each as one blob.
   // The lengths of the present users' lists follow, unless they are all equal.
   bool is_packed = false;
-  // In place of the whole reply: the value of GET, or the values of MGET (docs/redis-cluster.md).
+  // In place of the whole reply: the value of GET, or the values of MGET (docs/manual/redis-cluster.md).
   Values values = Values::kNone;
 };
 

@@ -1,4 +1,4 @@
-// The files of an export or a backup. docs/import.md lists them.
+// The files of an export or a backup. docs/manual/import.md lists them.
 #pragma once
 
 #include <functional>

@@ -12,7 +12,7 @@
 
 namespace snapknn::benchmarking {
 
-// docs/filters.md describes these.
+// docs/manual/filters.md describes these.
 enum class FilterWorkload : uint8_t { kNone, kPass50, kPass10, kPass1, kMistyped, kLanguages, kCreators };
 
 std::string_view GetFilterWorkloadName(FilterWorkload workload);
