@@ -1,1 +1,1 @@
-"""Expected failures that show the known issues of README.md. `make test-regression` runs them."""
+"""Expected failures for docs/manual/known-issues.md. `make test-regression` runs them."""
