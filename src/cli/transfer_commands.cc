@@ -246,6 +246,10 @@ void AddRestoreCommand(CLI::App& app) {
         [](const std::string&) { return "restore takes these values from the backup"; });
   command.add_flag("--drop-missing", options->drops_missing_rows,
                    "Leave out the backup's users and items that have no new vector");
+  command.add_flag("--row-indices-as-ids", options->uses_row_indices,
+                   "Accept an array without IDs: row i is the vector of ID i");
+  for (const std::string kind : {"user", "item"})
+    command.get_option("--" + kind + "-ids")->description("One .npy file per --" + kind + "s file");
   AddCacheSizeFlag(command, options->import.cache_bytes);
   AddSendFlags(command, options->import.send);
   command.callback([=] {

@@ -123,10 +123,26 @@ def test_drop_missing_leaves_rows_out(start_cluster, backup, tmp_path):
     cluster = start_cluster(node_count=1, dimension=4, exclusion_limit=2)
     (tmp_path / "items.jsonl").write_bytes(format_json_lines(ITEM_IDS[2:-1], ITEMS[2:-2]))
     command = ["restore", "--directory", backup, "--items", tmp_path / "items.jsonl"]
-    command += ["--users", save_array(tmp_path / "users.npy", USERS[:10])]
+    command += ["--users", save_array(tmp_path / "users.npy", USERS[:10]), "--row-indices-as-ids"]
     assert "3 items of the backup have no vector" in get_error_output(cluster, *command)
     run_command(cluster, *command, "--drop-missing")
     assert_contents(cluster, range(10), USERS[:10], ITEM_IDS[2:-1], ITEMS[2:-2])
+
+
+def test_refuses_an_array_without_ids(start_cluster, backup, tmp_path):
+    """The users' IDs are 0 to ROW_COUNT - 1, so the row indices would match, and name the wrong users."""
+    cluster = start_cluster(node_count=1, dimension=4, exclusion_limit=2)
+    user_ids = np.load(backup / "user_ids.npy")
+    assert user_ids.tolist() != list(range(ROW_COUNT))
+    (tmp_path / "items.jsonl").write_bytes(format_json_lines(ITEM_IDS, ITEMS[:-1]))
+    command = ["restore", "--directory", backup, "--items", tmp_path / "items.jsonl"]
+    command += ["--users", save_array(tmp_path / "users.npy", USERS[user_ids])]
+    assert f"users.npy has no IDs. Pass --user-ids, such as {backup}/user_ids.npy" in get_error_output(
+        cluster, *command
+    )
+    assert cluster.connect().get_status()["last_position"] == 0
+    run_command(cluster, *command, "--user-ids", backup / "user_ids.npy")
+    assert_contents(cluster, range(ROW_COUNT), USERS[:-1], ITEM_IDS, ITEMS[:-1])
 
 
 def test_the_backups_own_vectors_keep_their_model(start_cluster, backup):

@@ -165,6 +165,18 @@ void CheckMatch(const RestoreOptions& options, RowKind kind, const BackupColumns
   fmt::print(stderr, "warning: {}. They are left out\n", text);
 }
 
+// An array in the order of the backup cannot be told from one in the order of the IDs.
+void CheckSourcesHaveIds(const ImportPlan& plan, const std::filesystem::path& directory) {
+  for (const RowSource& source : plan.sources) {
+    if (source.has_ids) continue;
+    throw Error(ErrorCode::kInvalid,
+                "{0} has no IDs. Pass --{1}-ids, such as {2} if it has the order of the backup, or "
+                "--row-indices-as-ids if row i is the vector of the {1} with ID i",
+                source.name, GetKindName(source.kind),
+                (directory / (source.kind == RowKind::kItem ? kItemIdsFile : kUserIdsFile)).string());
+  }
+}
+
 // Returns the plan that sends the rows of the options' files with the other columns of `backup_files`.
 ImportPlan PlanNewVectors(const RestoreOptions& options, const Manifest& manifest,
                           const ImportInput& backup_files, const pb::ClusterStatus& cluster) {
@@ -175,11 +187,7 @@ ImportPlan PlanNewVectors(const RestoreOptions& options, const Manifest& manifes
   import.input.joined_backup = std::make_shared<JoinedBackup>(
       JoinedBackup{{RowKind::kItem, backup_files.items}, {RowKind::kUser, backup_files.users}, content_hash});
   ImportPlan plan = CheckInput(import, cluster);
-  for (const RowSource& source : plan.sources) {
-    if (!source.has_ids)
-      fmt::print(stderr, "note: without --{}-ids, the row indices of {} are its IDs\n",
-                 GetKindName(source.kind), source.name);
-  }
+  if (!options.uses_row_indices) CheckSourcesHaveIds(plan, options.directory);
   CheckMatch(options, RowKind::kItem, plan.item_match);
   CheckMatch(options, RowKind::kUser, plan.user_match);
   return plan;

@@ -15,6 +15,7 @@ struct RestoreOptions {
   ImportOptions import;
   std::filesystem::path directory;
   bool drops_missing_rows = false;  // The IDs of the backup that have no new vector are left out.
+  bool uses_row_indices = false;    // An array without IDs has its row indices as IDs, and is not refused.
   // The cluster's k, metric, window, exclusion limit and lack of a model may differ from the backup's.
   bool allow_other_settings = false;
 };
