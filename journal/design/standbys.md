@@ -88,7 +88,7 @@ The moves after the node's loss and return kept the lag below 1.7 s.
 
 ## Loading shards
 
-These times are from one virtual machine of 8 cores with `separated` data, whose files may have been in the page cache. They cover the [shards](architecture.md#loading-shards); the partitions are rebuilt afterwards, and take several times as long.
+These times are from one virtual machine of 8 cores with `separated` data, whose files may have been in the page cache. They cover the [shards](../../docs/internals/recovery.md#loading-shards); the partitions are rebuilt afterwards, and take several times as long.
 
 ```sh
 bench/large_node.py --directory DIR --slice 0.003 --workload separated --threads 8

@@ -7,7 +7,7 @@ took writes, or the zones had been set or added after the data was written.
 
 **Cause.** Domains only ordered a writer's candidates. Its hedged copies ended at any three syncs, and the commit, the repair and the status counted holders.
 
-**Fix.** `storage::CopyRule` counts domains for all of them ([the levels](../../../docs/internals/architecture.md#copies-of-segments)). A writer with three copies in one domain goes on
+**Fix.** `storage::CopyRule` counts domains for all of them ([the levels](../../../docs/internals/storage.md#copies-of-segments)). A writer with three copies in one domain goes on
 with candidates of other domains. The repair adds a copy in a missing domain, and the [removal of surplus copies](surplus-copies.md) completes the move. Rounds wait, and
 quarantines end, if the live nodes cannot satisfy a commit.
 
