@@ -1,4 +1,4 @@
-// Times one node's share of a snapshot and of the initial join. docs/internals/kernel.md has the results.
+// Times one node's share of a snapshot and of the initial join.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>

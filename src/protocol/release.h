@@ -1,4 +1,4 @@
-// What a binary can exchange with the processes of other releases. docs/manual/upgrades.md has the rules.
+// What a binary can exchange with other releases. docs/internals/compatibility.md has the rules.
 #pragma once
 
 #include <cstdint>

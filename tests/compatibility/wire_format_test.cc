@@ -62,7 +62,7 @@ TEST(WireFormatTest, EverySampleIsPinned) {
     } else {
       ADD_FAILURE()
           << name
-          << " is new. If it follows docs/manual/upgrades.md, run this test with SNAPKNN_PIN_SAMPLES=1";
+          << " is new. If it follows docs/internals/compatibility.md, rerun with SNAPKNN_PIN_SAMPLES=1";
     }
   }
 }

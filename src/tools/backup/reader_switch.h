@@ -1,4 +1,4 @@
-// Moves the readers from one cluster to another. docs/manual/switching.md has the steps and the promises.
+// Moves the readers to another cluster. docs/internals/switch-protocol.md has the steps and the promises.
 #pragma once
 
 #include <chrono>

@@ -1,5 +1,5 @@
-// Estimates the cluster that a load needs, from measurements on one machine. docs/benchmarks.md describes the
-// method and the report.
+// Estimates the cluster that a load needs, from measurements on one machine. docs/internals/estimates.md
+// describes the method and the report.
 #pragma once
 
 #include <boost/json/object.hpp>
