@@ -48,6 +48,7 @@ def run_page(page: str, working_directory: Path, *bin_directories: Path) -> None
     assert commands, f"{page} has no commands"
     functions = f'make() {{ grep -q "^$1:" "{REPOSITORY_DIRECTORY}/Makefile"; }}\n'
     functions += 'curl() { command curl --fail "$@"; }\n'
+    functions += 'redis-cli() { command redis-cli -e "$@"; }\n'
     (working_directory / "build/release").mkdir(parents=True)
     (working_directory / "build/release/snapknn").symlink_to(BINARY)
     environment = {"PATH": os.pathsep.join([*map(str, bin_directories), os.defpath])}
@@ -71,7 +72,7 @@ def test_debian_package_contents(package_directory):
 
 
 @pytest.mark.parametrize(
-    "page", ["README.md", "docs/manual/python.md", "docs/manual/http.md", "docs/manual/filters.md"]
+    "page", ["README.md", *(f"docs/manual/{name}.md" for name in ("api", "python", "http", "recipes"))]
 )
 def test_page_runs_with_the_packages(package_directory, tmp_path, page):
     run_page(page, tmp_path, package_directory / "environment/bin", package_directory / "root/usr/bin")
