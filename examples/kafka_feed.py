@@ -52,7 +52,7 @@ PAGE_SIZE = 10
 MAX_SOURCE_OFFSET = 2**53 - 1
 CHECKPOINT_HASH_COUNT = 2**15  # A checkpoint has a message's offset in its other 38 bits.
 EXPIRE_TIMES_MS = range(10**12, 253_402_300_800_000)  # From September 2001 to the year 9999.
-# The expire time names of docs/manual/import.md, in lower case and without separators.
+# The expire time names of docs/internals/import-files.md, in lower case and without separators.
 EXPIRE_NAME_PATTERN = re.compile(
     "exp(date|time|ts|ms){0,2}|(.*(ttl|expiry|expiration|expire[sd]?(at|on|in|after|date|time|timestamp|ts))"
     "|expires?|timetolive|deadline|notafter|valid(to|till|through)|(valid|available|visible|live)until)"

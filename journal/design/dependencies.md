@@ -42,7 +42,7 @@ are written, synced, renamed, and their directory synced; a failed sync is never
 Forty byte sequences went to a node and to Redis 7.0.15: inline and framed commands, empty and negative lengths, `HELLO`, `AUTH`,
 `CLIENT`, `SELECT`, `MULTI` and `QUIT`. `redis-cli --pipe`, `redis-benchmark` and a half-closed connection work. Apart from
 error texts and unsupported commands, a node differs in that inline commands have no quoting, `AUTH` succeeds when no password
-is set, `CLIENT SETNAME` needs no name, and `*-1` is a protocol error. No code changed; docs/manual/api.md lists the first two.
+is set, `CLIENT SETNAME` needs no name, and `*-1` is a protocol error. No code changed; docs/internals/protocol.md lists the first two.
 
 ## .npy and text files
 

@@ -35,6 +35,6 @@ files could have been optional: an earlier release would otherwise restore it wi
 
 ## Cost
 
-[docs/manual/filters.md](../../docs/manual/filters.md#cost) has the figures. Reading three labels costs `import` about 1 µs per row from JSON Lines or Parquet and 2 µs from CSV. The Python client takes
+[Earlier figures](earlier-figures.md) has the figures. Reading three labels costs `import` about 1 µs per row from JSON Lines or Parquet and 2 µs from CSV. The Python client takes
 3.3 µs, since it checks every label before it sends the first batch; it caches the JSON of 65,536 labels. The node's CPU time per row rose by 2 to 5 µs with every
 interface alike, `restore` and HTTP included. That is the whole path to a snapshot, with a distinct label set for nearly every item; the parser's part was not timed alone.

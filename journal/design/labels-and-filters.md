@@ -1,7 +1,7 @@
 # Labels and filters in the engine
 
 A list must be the exact top k of the items that pass its user's filter. Dropping hits on the primary, as for exclusions, would multiply them by 1 / share, so the test belongs inside the joins.
-Times are core-seconds of `filter_join_benchmark` (4,096 searches in 2M `overlapping` items; 30,000 items against 100,000 balls), on a busy AMD EPYC VM with VNNI. Repeats differ by up to 1.3 times. docs/manual/filters.md has whole snapshots.
+Times are core-seconds of `filter_join_benchmark` (4,096 searches in 2M `overlapping` items; 30,000 items against 100,000 balls), on a busy AMD EPYC VM with VNNI. Repeats differ by up to 1.3 times. earlier-figures.md has whole snapshots.
 
 ## Representation
 

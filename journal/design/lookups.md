@@ -2,7 +2,7 @@
 
 Targets: 400,000 default lookups per second on 16 nodes and 32 cores at p99 <= 2 ms while rounds run; Redis's rate per core
 unpipelined, and twice that pipelined. The first is met over whole intervals at slice 0.005. The other two are met on a busy machine
-(worst runs: 1.09 unpipelined, 2.08 at depth 16), whose load costs Redis more than snapknn. [docs/internals/lookups.md](../../docs/internals/lookups.md) has the current figures.
+(worst runs: 1.09 unpipelined, 2.08 at depth 16), whose load costs Redis more than snapknn. [docs/performance.md](../../docs/performance.md#lookups-and-searches) has the current figures.
 
 Unless stated, measurements used 6 cores of a nested virtual machine (Zen 5, Linux 7.3, 250 Hz tick) that other work shared.
 That work often ran on the same cores, so most single comparisons below are weak evidence. Each says how many runs it has.

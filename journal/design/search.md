@@ -1,7 +1,7 @@
 # Answering KNN.SEARCH
 
 Targets: at most half of Faiss's CPU time per query at the same batch size, with 2M and 20M items; and no snapshot over 1 s late during a
-flood of searches. [docs/internals/lookups.md](../../docs/internals/lookups.md#searches) has the current figures. The flood target is met. The CPU target is met in
+flood of searches. [docs/performance.md](../../docs/performance.md#lookups-and-searches) has the current figures. The flood target is met. The CPU target is met in
 26 of 27 runs; the other, 16 queries on 16 nodes, reached 1.86 instead of 2.
 
 All measurements used `bench/compare_search_faiss.py` on `overlapping` data, with one thread per node. The 32-core machine had a load average of

@@ -44,7 +44,7 @@ value. That was the wrong conclusion. The libraries compute a float64 of any for
 its float32 is needed: 16 digits give a lower and an upper bound without a data-dependent branch, and `std::from_chars` decides
 the rare value whose bounds round differently.
 
-The goal was 70% of the raw rate, or the parser's own limit. Only .npy reached 70% ([figures](../../docs/manual/import.md#throughput)).
+The goal was 70% of the raw rate, or the parser's own limit. Only .npy reached 70% ([figures](earlier-figures.md)).
 The time beyond the raw write, against the time of the decoder alone, was 1.1 s against 2.1 s for CSV, 1.3 against 0.9 for
 one Parquet row group, 0.8 against 0.4 for eight Parquet files, 2.3 against 1.7 for zstd and 3.0 against 2.6 for gzip.
 JSON Lines rose from 43% to 56%, in different runs; its check pass alone took 0.57 to 0.73 s at a quieter moment, against 1.15 s

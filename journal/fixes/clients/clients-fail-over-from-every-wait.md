@@ -14,7 +14,7 @@
 | Behind a load balancer, a new client gave up if its first connection reached a paused node | Each endpoint got one attempt | It gets three, so an endpoint that drops packets takes three times as long to report |
 
 Repeating `KNN.SNAPSHOT` with a short timeout was rejected, because a join of hours would collect hundreds of cutoffs. A clause that returns the cutoff without a wait would be
-cleaner than reading the error's text, but is a new interface. docs/manual/api.md now states that text.
+cleaner than reading the error's text, but is a new interface. docs/internals/protocol.md now states that text.
 
 **Tests.** clients/python/tests/test_failover.py has one for each row but the sixth, and src/tools/client/client_test.cc for the first, fourth, sixth and last. They failed before. The C++
 client's `SO_LINGER` has no test.

@@ -1,4 +1,4 @@
-// The files of an export or a backup. docs/manual/import.md lists them.
+// The files of an export or a backup. docs/internals/import-files.md lists them.
 #pragma once
 
 #include <functional>

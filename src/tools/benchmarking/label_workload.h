@@ -12,7 +12,7 @@
 
 namespace snapknn::benchmarking {
 
-// docs/manual/filters.md describes these.
+// docs/benchmarks.md describes these.
 enum class FilterWorkload : uint8_t { kNone, kPass50, kPass10, kPass1, kMistyped, kLanguages, kCreators };
 
 std::string_view GetFilterWorkloadName(FilterWorkload workload);

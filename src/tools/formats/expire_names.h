@@ -1,4 +1,4 @@
-// The names under which tables usually hold expire times. docs/manual/import.md lists them.
+// The names under which tables usually hold expire times. docs/internals/import-files.md lists them.
 #pragma once
 
 #include <string_view>

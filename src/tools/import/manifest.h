@@ -1,5 +1,5 @@
 // manifest.json, which describes an exported snapshot. It is written last, so its presence marks a complete
-// export. docs/manual/import.md has the fields.
+// export. docs/internals/import-files.md has the fields.
 #pragma once
 
 #include <cstdint>
