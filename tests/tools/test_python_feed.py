@@ -49,7 +49,7 @@ def test_update_keeps_the_expire_time_and_restores_nothing(client):
 def test_redelivered_batch_is_refused(client):
     client.write_atomically(item_ids=[9], item_vectors=[[9]], source=snapknn.Source("clips/0", 0, 10))
     client.expire_items([9])
-    with pytest.raises(snapknn.ConflictError) as conflict:
+    with pytest.raises(snapknn.ConflictError, match=r"^10 is the stored offset") as conflict:
         client.write_atomically(item_ids=[9], item_vectors=[[9]], source=("clips/0", 0, 10))
     assert pickle.loads(pickle.dumps(conflict.value)).stored_offset == client.get_offset("clips/0") == 10
     assert client.take_snapshot().item_count == 8
@@ -64,3 +64,10 @@ def test_changes_name_the_affected_users(client):
     assert [next(changes).user_ids.tolist() for _ in range(3)] == [[-1], [], [2]]
     client.set_snapshot_interval(100)
     assert next(changes).snapshot == first_snapshot + 4
+
+
+def test_exclusion_errors_name_the_arguments_of_the_call(client):
+    with pytest.raises(snapknn.InvalidError, match=r"^user_ids has 1 rows, but item_ids has 2$"):
+        client.exclude_items([1], [1, 2])
+    with pytest.raises(snapknn.InvalidError, match=r"^excluded_user_ids has 1 rows, but excluded_item_ids"):
+        client.write_atomically(excluded_user_ids=[1], excluded_item_ids=[1, 2])

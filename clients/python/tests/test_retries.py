@@ -248,6 +248,7 @@ def test_unreachable_cluster_is_reported_without_retries(nodes):
     [
         ("redis://127.0.0.1:7001", {}, "expected HOST:PORT"),
         (("127.0.0.1", 7001), {}, "expected HOST:PORT"),
+        ("missing-cluster", {}, "or the directory of a local cluster"),
         (None, {"tls_ca_file": "missing.pem"}, "tls_ca_file is 'missing.pem', which is not a file"),
     ],
 )

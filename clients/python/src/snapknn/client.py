@@ -243,7 +243,9 @@ class Client:
 
     def exclude_items(self, user_ids: Values, item_ids: Values) -> int:
         """Keeps item_ids[i] out of the list of user_ids[i]. A single user ID is paired with every item."""
-        return self._send_batches(self._sections.create_exclusion(user_ids, item_ids))
+        return self._send_batches(
+            self._sections.create_exclusion(user_ids, item_ids, ("user_ids", "item_ids"))
+        )
 
     def expire_items(self, item_ids: Values) -> int:
         """Removes any number of items. Ignores unknown and repeated IDs."""
@@ -292,7 +294,9 @@ class Client:
             users,
             self._sections.create_removal("DELUSERS", deleted_user_ids, "deleted_user_ids"),
             self._sections.create_upsert("UPDATEITEMS", updated_item_ids, updated_item_vectors),
-            self._sections.create_exclusion(excluded_user_ids, excluded_item_ids),
+            self._sections.create_exclusion(
+                excluded_user_ids, excluded_item_ids, ("excluded_user_ids", "excluded_item_ids")
+            ),
         ]
         label_sections = [
             self._sections.create_relabeling(

@@ -286,8 +286,7 @@ def _translate_error_reply(error: Exception, endpoint: str) -> Exception:
     if code == "INVALID":
         return InvalidError(text)
     if code == "CONFLICT":
-        stored_offset, _, message = text.partition(" ")
-        return ConflictError(message, int(stored_offset))
+        return ConflictError(text, int(text.partition(" ")[0]))
     if match := re.fullmatch(r"(?:MOVED )?\d+ (\S+:\d+)", str(error)):
         return MovedError(match[1])
     if code == "GONE":

@@ -51,7 +51,9 @@ def parse_endpoints(endpoints: str | os.PathLike[str] | Sequence[str]) -> tuple[
 def split_endpoint(endpoint: str) -> tuple[str, int]:
     host, _, port = endpoint.rpartition(":")
     if "/" in host or not (host and port.isdecimal() and 0 < int(port) < 2**16):
-        raise InvalidError(f"endpoint is {endpoint!r}; expected HOST:PORT")
+        raise InvalidError(
+            f"endpoint is {endpoint!r}; expected HOST:PORT or the directory of a local cluster"
+        )
     return host.strip("[]"), int(port)
 
 

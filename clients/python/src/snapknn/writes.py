@@ -123,19 +123,19 @@ class SectionFactory:
         ids = self._convert_row_ids(id_values, names[0])
         return Section("FILTERS", ids, json_column=labels.convert_filters(rows, ids, names[1]))
 
-    def create_exclusion(self, user_values: arrays.Values, item_values: arrays.Values) -> Section:
+    def create_exclusion(
+        self, user_values: arrays.Values, item_values: arrays.Values, names: tuple[str, str]
+    ) -> Section:
         """A scalar `user_values` is paired with every item."""
-        user_ids = self.id_format.convert_ids(user_values, "excluded_user_ids")
-        item_ids = self.id_format.convert_ids(item_values, "excluded_item_ids")
+        user_ids = self.id_format.convert_ids(user_values, names[0])
+        item_ids = self.id_format.convert_ids(item_values, names[1])
         if np.iterable(user_values) and not isinstance(user_values, str):
-            arrays.check_ordered(user_values, "excluded_user_ids")
-            arrays.check_ordered(item_values, "excluded_item_ids")
+            arrays.check_ordered(user_values, names[0])
+            arrays.check_ordered(item_values, names[1])
         else:
             user_ids = np.repeat(user_ids, len(item_ids))
         if len(user_ids) != len(item_ids):
-            raise InvalidError(
-                f"excluded_user_ids has {len(user_ids)} rows, but excluded_item_ids has {len(item_ids)}"
-            )
+            raise InvalidError(f"{names[0]} has {len(user_ids)} rows, but {names[1]} has {len(item_ids)}")
         return Section("EXCLUDE", user_ids, excluded_item_ids=item_ids)
 
     def _convert_row_ids(self, values: arrays.Values, name: str) -> Ids:
