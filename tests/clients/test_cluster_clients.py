@@ -147,25 +147,36 @@ def test_readers_follow_a_switch_and_its_rollback(start_cluster, request, tmp_pa
         )
 
 
-@pytest.mark.parametrize("index", range(3), ids=["redis-py", "ioredis", "node-redis"])
-def test_examples_of_the_manual(example_cluster, index):
+@pytest.mark.parametrize("library", ["redis-py", "ioredis", "node-redis"])
+def test_examples_of_the_manual(example_cluster, library):
+    if library != "redis-py" and not HAS_NODE_CLIENTS:
+        pytest.skip("needs npm ci in examples/node")
     page = (REPOSITORY_DIRECTORY / "docs/manual/redis-cluster.md").read_text()
     (python_source,) = re.findall(r"```python\n(.*?)```", page, re.DOTALL)
-    decoder, *node_sources = re.findall(r"```js\n(.*?)```", page, re.DOTALL)
-    if index > 0 and not HAS_NODE_CLIENTS:
-        pytest.skip("needs npm ci in examples/node")
-    command = (
-        build_node_command(decoder + node_sources[index - 1])
-        if index
-        else [sys.executable, "-c", python_source]
-    )
-    environment = os.environ | {"ENDPOINT": example_cluster.endpoints[0]}
+    decoder, ioredis_source, node_redis_source = re.findall(r"```js\n(.*?)```", page, re.DOTALL)
+    # The options for TLS follow `prefix`.
+    source, prefix = {
+        "redis-py": (python_source, "RedisCluster("),
+        "ioredis": (decoder + ioredis_source, "}], {"),
+        "node-redis": (decoder + node_redis_source, "createCluster({"),
+    }[library]
+    if (directory := example_cluster.directory / "security").exists():
+        options = re.search(rf"^\| {library} \| `(.*)` \|$", page, re.M)[1]
+        source = source.replace(prefix, f"{prefix}{options},").replace("ca.pem", str(directory / "ca.pem"))
+        declaration = "" if library == "redis-py" else "const "
+        for name, file_name in (("ca", "ca.pem"), ("password", "read.password")):
+            source = f"{declaration}{name} = {(directory / file_name).read_text().strip()!r};\n{source}"
+    command = [sys.executable, "-c", source] if library == "redis-py" else build_node_command(source)
+    host, port = example_cluster.endpoints[0].split(":")
+    environment = os.environ | {"HOST": host, "PORT": port}
     output = subprocess.check_output(command, cwd=NODE_DIRECTORY, env=environment, text=True)
     assert re.findall(r"[\d.]+", output) == ["1", "7", "8", "0.0625", "0.5625"]
 
 
-@pytest.fixture(scope="module")
-def example_cluster(start_module_cluster):
+@pytest.fixture(scope="module", params=["plaintext", "secure"])
+def example_cluster(start_module_cluster, request):
+    if request.param == "secure":
+        return SecureCluster(start_module_cluster(dimension=1, thread_count=1, flags=["--secure"])).cluster
     cluster = start_module_cluster(dimension=1, thread_count=1)
     with snapknn.Client(cluster.endpoints) as client:
         load_rows(client)
