@@ -14,6 +14,20 @@ namespace {
 constexpr Duration kProgressTimeout = 120s;
 // Longer than every timeout in the client's requests.
 constexpr Duration kMaxCallDuration = 90s;
+constexpr int kStepsPerRound = 10;
+
+// Returns the longest duration of a step on working machines, with relays.
+Duration ComputeMaxStepDuration(const Scenario& scenario) {
+  return 3 * scenario.max_job_duration + 8 * scenario.max_network_latency;
+}
+
+// Returns the longest duration of the rounds that apply `byte_count` backlog bytes on working machines.
+Duration ComputeMaxDrainDuration(const Scenario& scenario, uint64_t byte_count, size_t node_count) {
+  const double round_count =
+      static_cast<double>(byte_count) / scenario.tuning.round_bytes_per_node / node_count;
+  return std::chrono::duration_cast<Duration>(round_count * kStepsPerRound *
+                                              ComputeMaxStepDuration(scenario));
+}
 
 // Returns whether the position of a stored cutoff is strictly between the two positions.
 bool HasCutoffBetween(const MetadataServer& metadata, uint64_t start_position, uint64_t end_position) {
@@ -121,10 +135,22 @@ Task<uint64_t> Script::PublishSnapshot() {
 Task<> Script::WaitUntilRepaired() {
   BeginPhase("repairing and draining the backlog");
   Duration request_time{};
+  std::optional<uint64_t> min_backlog_bytes;
+  Duration previous_request_time{};
   co_await RetryUntil([&](size_t machine) -> Task<bool> {
     request_time = cluster_.GetScheduler().GetTime();
     const std::optional<pb::ClusterStatus> status = co_await client_.GetStatus(machine);
     if (!status) co_return false;
+    // A lowered round_bytes_per_node splits the backlog into hundreds of rounds. The time in which the
+    // backlog shrinks is exempt, up to what that many rounds take on working machines.
+    if (!min_backlog_bytes || status->backlog_bytes() < *min_backlog_bytes) {
+      const uint64_t drained_bytes =
+          min_backlog_bytes.value_or(status->backlog_bytes()) - status->backlog_bytes();
+      deadline_ += std::min(request_time - previous_request_time,
+                            ComputeMaxDrainDuration(scenario_, drained_bytes, cluster_.GetMachines().size()));
+      min_backlog_bytes = status->backlog_bytes();
+    }
+    previous_request_time = request_time;
     co_return faults_.IsHealthy(*status) && status->backlog_bytes() == 0;
   });
   // The status may predate the newest commits.
@@ -181,8 +207,8 @@ Task<> Script::CheckStallBound() {
     });
   };
   // Lowered thresholds split the transfer of a few shards into hundreds of steps, as on a far larger node.
-  // Their time is exempt, up to what that many steps take on working machines, with relays.
-  const Duration max_step_duration = 3 * scenario_.max_job_duration + 8 * scenario_.max_network_latency;
+  // Their time is exempt, up to what that many steps take on working machines.
+  const Duration max_step_duration = ComputeMaxStepDuration(scenario_);
   const auto count_transfer_steps = [] {
     return static_cast<int64_t>(GetProbeCounts()["transfer_step"] + GetProbeCounts()["paged_drop"]);
   };
