@@ -5,6 +5,7 @@
 
 #include "base/byte_size.h"
 #include "base/probe.h"
+#include "base/sorting.h"
 #include "coordinator/models/cost_model.h"
 #include "rpc/speed_test_service.h"
 
@@ -198,8 +199,7 @@ bool HealthMonitor::IsTestDue() const {
 
 std::vector<pb::Member> HealthMonitor::ChooseNodes() const {
   Records records = ListRunningNodes();
-  std::ranges::stable_sort(records, std::greater(),
-                           [&](const auto* record) { return membership_.GetHeartbeatDelay(*record); });
+  SortByCachedKey(records, [&](const auto* record) { return -membership_.GetHeartbeatDelay(*record); });
   Records chosen;
   Records stragglers;
   Records references;
@@ -225,7 +225,7 @@ std::vector<pb::Member> HealthMonitor::ChooseNodes() const {
     return has_suspect && membership_.IsCoordinator(record->member) ? 3 : 2;
   };
   // In a small cluster every node is a candidate, and the one with the promptest heartbeats comes last.
-  std::ranges::stable_sort(chosen, {}, get_timing_rank);
+  SortByCachedKey(chosen, get_timing_rank);
   std::vector<pb::Member> processes;
   for (const Membership::NodeRecord* record : chosen) processes.push_back(record->member);
   return processes;
