@@ -15,6 +15,7 @@
 #include "cli/config_flags.h"
 #include "cli/metadata_flags.h"
 #include "cli/server_flags.h"
+#include "cli/step_trace_file.h"
 #include "kernel/filter.h"
 #include "net/tcp_transport.h"
 #include "net/tls.h"
@@ -47,6 +48,7 @@ struct NodeFlags {
   std::chrono::milliseconds stop_timeout = 5min;
   double refit_turnover = IndexTuning().max_turnover;
   std::string category_prefix;
+  std::string step_trace_file;
   ClusterConfig config;
 };
 
@@ -155,8 +157,12 @@ void RunNode(const NodeFlags& flags) {
                 .reply_limits = CreateReplyLimits(flags)});
   MetadataConnection metadata(context.get_executor(), flags.metadata, peer_tls ? &*peer_tls : nullptr);
   const node::NodeOptions options = CreateNodeOptions(flags);
-  const std::unique_ptr<node::Node> node =
-      node::StartNode(options, {runtime, transport, file_system, metadata.GetStore(), &row_cache});
+  std::unique_ptr<StepTraceFile> step_trace;
+  if (!flags.step_trace_file.empty())
+    step_trace =
+        std::make_unique<StepTraceFile>(flags.step_trace_file, [&] { return transport.GetSentByteCount(); });
+  const std::unique_ptr<node::Node> node = node::StartNode(
+      options, {runtime, transport, file_system, metadata.GetStore(), &row_cache, step_trace.get()});
 
   server::FrontEnd front_end{runtime,
                              *node,
@@ -231,6 +237,11 @@ void AddNodeCommand(CLI::App& app) {
                   "Longest handover of the node's work after SIGTERM; 0: none");
   command->add_option("--category-prefix", flags->category_prefix,
                       "Give each frequent label with this prefix, such as lang:, its own indexes");
+  // The trace shows where the time of the rounds goes (journal/design/time-breakdown.md). It is off by
+  // default, because the file grows without a limit. Turn it on for a benchmark, or to find what delays the
+  // snapshots.
+  command->add_option("--step-trace", flags->step_trace_file, "Append the times of every step to this file")
+      ->type_name("FILE");
   // Only benchmarks need this flag (docs/benchmarks.md), so the help omits it.
   command->add_option("--refit-turnover", flags->refit_turnover)->check(CLI::PositiveNumber)->group("");
   AddConfigFlags(*command, flags->config);

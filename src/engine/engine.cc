@@ -128,16 +128,19 @@ Task<pb::StepReply> Engine::RunStep(pb::StepRequest request) {
   if (request.has_store_checkpoints()) co_return co_await StoreCheckpoints(request);
 
   const std::stop_token stop = epoch_stop_.get_token();
+  const std::unique_ptr<StepSpan> span =
+      dependencies_.step_tracer != nullptr ? dependencies_.step_tracer->StartStep(request) : nullptr;
   pb::StepReply reply;
   const std::optional<Error> error =
       co_await CatchError(state_lock_.RunExclusively(StateLock::Priority::kStep, [&]() -> Task<> {
         state_lock_.AssertHeld();
         CheckStep(request);
         reply = co_await (request.has_configure() ? ApplyPlacement(request.configure(), stop)
-                                                  : RunComputeStep(request, stop));
+                                                  : RunComputeStep(request, stop, span.get()));
       }));
   if (stop.stop_requested()) throw Error(ErrorCode::kTryAgain, "epoch {} has ended", request.epoch());
   if (error) throw Error(HasLostState() ? ErrorCode::kStorage : error->GetCode(), "{}", error->what());
+  if (span) span->FinishStep(reply);
   co_return reply;
 }
 
@@ -204,7 +207,8 @@ std::vector<PendingSegment> Engine::DispatchStep(StepContext& context, const pb:
   return {};
 }
 
-Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::stop_token stop) {
+Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::stop_token stop,
+                                           StepSpan* span) {
   Runtime& runtime = dependencies_.runtime;
   SNAPKNN_CHECK(committed_round_ == request.publication().round());
   if (request.has_resolve()) {
@@ -229,6 +233,11 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
   Outbox outbox(*topology_, self_, topology_->GetLiveNodes().size() > tuning_.max_direct_node_count,
                 buffers_);
   if (receive_error_) throw Error(*receive_error_);
+  if (span != nullptr) {
+    uint64_t received_bytes = 0;
+    for (const Message& message : received_messages_) received_bytes += message.buffer.GetSize();
+    span->StartComputation(received_bytes);
+  }
   inbox_.AddMessages(std::exchange(received_messages_, {}));
   if (request.has_prepare()) {
     for (StoredDeltaReader reader(inbox_); reader.HasDeltas();) {
@@ -258,6 +267,7 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
       segments = DispatchStep(context, request, write_batches);
       local_messages = outbox.TakeLocalMessages();
     });
+    if (span != nullptr) span->FinishComputation();
     if (stop.stop_requested()) co_return;
     const SegmentWriter writer{runtime, dependencies_.segments, request.publication().gc_generation(), stop};
     const bool has_readers = std::ranges::any_of(segments, &PendingSegment::HasReader);

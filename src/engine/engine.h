@@ -7,6 +7,7 @@
 #include "engine/history/shard_load_scheduler.h"
 #include "engine/images/image_manager.h"
 #include "engine/rows/state_lock.h"
+#include "engine/step_tracer.h"
 #include "engine/steps/node_round.h"
 #include "engine/steps/owner_digest_sender.h"
 #include "engine/steps/write_batch_reader.h"
@@ -24,6 +25,7 @@ class Engine {
     ShardLoadScheduler::ManifestFetcher fetch_manifest;
     row_store::RowCache& row_cache;
     ImageDirectory& image_directory;
+    StepTracer* step_tracer;  // May be null.
   };
 
   Engine(Dependencies dependencies, std::string node_name, const ClusterConfig& config, const Tuning& tuning);
@@ -91,7 +93,7 @@ class Engine {
   // Runs `job` on the compute pool. Throws Error(kTryAgain) if the node has lost state before or after it.
   Task<> RunStateJob(std::function<void(ParallelRunner&)> job) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   void CheckStep(const pb::StepRequest& request) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
-  Task<pb::StepReply> RunComputeStep(const pb::StepRequest& request, std::stop_token stop)
+  Task<pb::StepReply> RunComputeStep(const pb::StepRequest& request, std::stop_token stop, StepSpan* span)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_lock_);
   Task<std::vector<WriteBatchParts>> ReadWriteBatches(const pb::StepRequest::Scatter& request,
                                                       std::stop_token stop)

@@ -414,11 +414,12 @@ class ClusterNode : public Node {
                                   row_cache_,      std::bind_front(&ClusterNode::FetchManifest, this),
                                   options_.config, options_.tuning};
   segments::RevisionFile revision_file_{runtime_, directory_};
-  engine::Engine engine_{{runtime_, environment_.transport, rpc_, segments_,
-                          std::bind_front(&ClusterNode::FetchManifest, this), row_cache_, image_directory_},
-                         options_.name,
-                         options_.config,
-                         options_.tuning};
+  engine::Engine engine_{
+      {runtime_, environment_.transport, rpc_, segments_, std::bind_front(&ClusterNode::FetchManifest, this),
+       row_cache_, image_directory_, environment_.step_tracer},
+      options_.name,
+      options_.config,
+      options_.tuning};
   DiskTester disk_tester_{runtime_, directory_};
   CoordinatorLink link_{options_, environment_, rpc_,           engine_,
                         store_,   segments_,    revision_file_, disk_tester_};

@@ -6,6 +6,7 @@
 
 #include "base/file_system.h"
 #include "base/runtime.h"
+#include "engine/step_tracer.h"
 #include "metadata/metadata_store.h"
 #include "net/transport.h"
 #include "node/service.h"
@@ -32,6 +33,7 @@ struct NodeEnvironment {
   FileSystem& file_system;
   metadata::MetadataStore& metadata;
   row_store::RowCache* row_cache;  // Never null.
+  engine::StepTracer* step_tracer = nullptr;
 };
 
 class Node : public Service {

@@ -181,9 +181,11 @@ class StepRunner {
                             (measurements_.size() + 1) % options.verify_period == 0;
     if (is_checked && options.sample_size > 0)
       measurement.sample = checker_.TakeSample(sampling_client_, change);
-    spdlog::info("snapshot {} ({}): lag {} ms, {:.3f} core-seconds, {}", record.snapshot(), measurement.stage,
-                 record.lag_ms(), measurement.usage.core_seconds,
-                 DescribeLookups(measurement.lookup_latencies));
+    spdlog::info(
+        "snapshot {} ({}): lag {} ms, {:.3f} core-seconds, writes with p50 {:.0f} ms, p99 {:.0f} ms, {}",
+        record.snapshot(), measurement.stage, record.lag_ms(), measurement.usage.core_seconds,
+        measurement.write_latencies.ComputeQuantileMs(0.5),
+        measurement.write_latencies.ComputeQuantileMs(0.99), DescribeLookups(measurement.lookup_latencies));
     measurements_.push_back(std::move(measurement));
   }
 
