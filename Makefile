@@ -5,6 +5,7 @@ SHELL := /bin/bash
 .NOTPARALLEL:
 
 JOBS ?= $(shell nproc)
+BUILD_JOBS ?= $(JOBS)
 count_workers = $(shell echo $$(( $(JOBS) < 2 * $(1) ? 2 : $(JOBS) / $(1) )))
 # A test and its cluster use half a core on average, so one pytest worker runs per two cores.
 TEST_JOBS ?= $(call count_workers,2)
@@ -72,16 +73,16 @@ build/%/build.ninja: CMakePresets.json | sanitizer-tools
 	cmake --preset $*
 
 build: build/release/build.ninja ## Build build/release/snapknn
-	cmake --build build/release --parallel $(JOBS) --target snapknn
+	cmake --build build/release --parallel $(BUILD_JOBS) --target snapknn
 
 build-release build-asan build-tsan: build-%: build/%/build.ninja
-	cmake --build build/$* --parallel $(JOBS)
+	cmake --build build/$* --parallel $(BUILD_JOBS)
 
 build-debug: build/debug/build.ninja
-	cmake --build build/debug --parallel $(JOBS) --target simulate snapknn
+	cmake --build build/debug --parallel $(BUILD_JOBS) --target simulate snapknn
 
 build-fuzz: build/fuzz/build.ninja
-	cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
+	cmake --build build/fuzz --parallel $(BUILD_JOBS) --target fuzzers
 
 demo: build ## Start a local cluster, load data, stream changes, verify the lists and stop
 	SNAPKNN_BINARY=build/release/snapknn PYTHONPATH=clients/python/src $(PYTHON) examples/demo.py
@@ -94,7 +95,7 @@ package: build ## Build a .deb and a wheel in build/
 check: TIDY_FILES = $(CHANGED_FILES) $(patsubst %.h,%.cc,$(filter %.h,$(CHANGED_FILES)))
 check: dependencies lint build ## Lint and test the modules and Python test files that differ from BASE (default: main)
 	git --no-pager diff --stat --merge-base $(BASE)
-	cmake --build build/release --parallel $(JOBS) --target fault_shim snapknn_next $(CHANGED_MODULES:%=%_test)
+	cmake --build build/release --parallel $(BUILD_JOBS) --target fault_shim snapknn_next $(CHANGED_MODULES:%=%_test)
 	for module in $(CHANGED_MODULES); do $(CTEST) --test-dir build/release --tests-regex "^$${module}_test\."; done
 	$(if $(CHANGED_PYTHON_TESTS),$(PYTHON) $(PARALLEL_PYTEST) $(CHANGED_PYTHON_TESTS))
 
@@ -105,11 +106,11 @@ test: dependencies test-unit ## Run the unit, simulation, integration and fault 
 	$(PYTHON) $(PARALLEL_PYTEST) -m 'not slow' $(LOAD_TEST_DIRECTORIES:%=--ignore=%)
 
 test-regression: dependencies build ## Run the real-process tests of fixed bugs and of known issues
-	cmake --build build/release --parallel $(JOBS) --target fault_shim simulate
+	cmake --build build/release --parallel $(BUILD_JOBS) --target fault_shim simulate
 	$(PYTHON) $(PARALLEL_PYTEST) -m 'not slow' $(LOAD_TEST_DIRECTORIES)
 
 test-slow: dependencies build ## Run the tests that take minutes, many nodes or a large load
-	cmake --build build/release --parallel $(JOBS) --target fault_shim snapknn_next
+	cmake --build build/release --parallel $(BUILD_JOBS) --target fault_shim snapknn_next
 	$(PYTHON) -m pytest --numprocesses $(LARGE_TEST_JOBS) -m slow --timeout 3600
 
 client-tools:
@@ -134,20 +135,20 @@ test-planted-bugs: dependencies ## Check that the fault scenarios detect deliber
 	$(PYTHON) -m tests.fault.check_planted_bugs --output-directory build/planted-bugs --jobs $(JOBS)
 
 test-faults: dependencies build ## Run the whole fault matrix, or those scenarios that match SCENARIOS
-	cmake --build build/release --parallel $(JOBS) --target fault_shim
+	cmake --build build/release --parallel $(BUILD_JOBS) --target fault_shim
 	SNAPKNN_FAULT_MATRIX=full $(PYTHON) -m pytest --numprocesses $(LARGE_TEST_JOBS) tests/fault/test_faults.py -k '$(SCENARIOS)'
 
 test-arm64: dependencies build ## Cross-compile for ARM, run its tests under qemu-user, and compare it with this build
 	@tools/install-packages arm64
 	tools/download-arm64-sysroot
 	cmake --preset arm64
-	cmake --build build/arm64 --parallel $(JOBS) --target snapknn $(ARM64_TESTS)
+	cmake --build build/arm64 --parallel $(BUILD_JOBS) --target snapknn $(ARM64_TESTS)
 	$(CTEST) --test-dir build/arm64 --tests-regex '^($(subst $() ,|,$(ARM64_TESTS)))\.'
 	$(PYTHON) -m pytest --timeout 1800 tests/compatibility/check_arm64.py
 
 test-upgrade: dependencies build ## Roll loaded clusters of 4 and 66 nodes from the commit PREVIOUS to this build and back
 ifeq ($(PREVIOUS),)
-	cmake --build build/release --parallel $(JOBS) --target snapknn_next
+	cmake --build build/release --parallel $(BUILD_JOBS) --target snapknn_next
 else
 	rm -rf build/previous && mkdir build/previous
 	git archive $(PREVIOUS) | tar --extract --directory build/previous
@@ -163,14 +164,14 @@ test-etcd-upgrade: dependencies build ## Upgrade metadata members from Debian 12
 	  $(PYTHON) -m pytest tests/metadata/test_etcd_versions.py
 
 simulate: build ## Run the simulation for SEED_COUNT seeds from FIRST_SEED
-	cmake --build build/release --parallel $(JOBS) --target simulate
+	cmake --build build/release --parallel $(BUILD_JOBS) --target simulate
 	build/release/simulate --seed $(FIRST_SEED) --count $(SEED_COUNT) --jobs $(JOBS)
 
 sanitize: test-asan test-tsan ## Run the C++ tests under the sanitizers
 
-# Recording 30 frames per allocation takes a fifth of the time. Run a failed test directly for the longer stacks.
+# Two frames per allocation need no unwinding, and fewer would disable the leak check. Run a failed test directly for 30.
 test-asan: build-asan
-	ASAN_OPTIONS=malloc_context_size=4 $(CTEST) --test-dir build/asan
+	ASAN_OPTIONS=malloc_context_size=2 $(CTEST) --test-dir build/asan
 
 # The simulation and its scenarios start no thread. Each scenario still runs with its first parameter, for the order of locks.
 test-tsan: build-tsan
@@ -181,7 +182,7 @@ test-tsan: build-tsan
 sanitize-cluster: dependencies $(SANITIZERS:%=build/%/build.ninja) ## Run SANITIZED_TESTS on nodes built with SANITIZERS
 	rm -f $(REPORT_PREFIX).*
 	for preset in $(SANITIZERS); do \
-	  cmake --build build/$$preset --parallel $(JOBS) --target snapknn fault_shim; \
+	  cmake --build build/$$preset --parallel $(BUILD_JOBS) --target snapknn fault_shim; \
 	  env {ASAN,UBSAN,TSAN}_OPTIONS=log_path=$(REPORT_PREFIX) SNAPKNN_BINARY=build/$$preset/snapknn SNAPKNN_IS_SANITIZED=1 \
 	    $(PYTHON) -m pytest --numprocesses $(LARGE_TEST_JOBS) -m 'not slow' -k 'not test_overload_gives_busy' $(SANITIZED_TESTS); \
 	done
