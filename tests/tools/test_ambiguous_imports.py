@@ -399,3 +399,18 @@ def test_backup_accepts_the_root_of_a_new_volume(empty_cluster, tmp_path):
     run_command(empty_cluster, "backup", "--directory", tmp_path)
     assert (tmp_path / "manifest.json").exists()
     assert "not an empty directory" in get_error_output(empty_cluster, "backup", "--directory", tmp_path)
+
+
+def test_unread_column_without_a_name_is_listed(empty_cluster, tmp_path):
+    """pandas writes its index as such a column."""
+    path = tmp_path / "items.csv"
+    path.write_text(f',id,vector,title\n0,7,"{VECTORS[0].tolist()}",a\n')
+    arguments = [empty_cluster, "import", "--items", path, "--dry-run"]
+    assert 'these fields are ignored: "", title\n' in run_command(*arguments).stderr
+    assert 'the unread columns are "", title' in get_error_output(
+        empty_cluster,
+        "import",
+        "--items",
+        write_part(tmp_path / "a.jsonl", [0], **{"": 1, "title": "a"}),
+        "--labels-column=tags",
+    )

@@ -1,8 +1,5 @@
 #include "tools/import/import.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_join.h>
-
 #include <algorithm>
 
 #include "base/error.h"
@@ -77,8 +74,7 @@ ImportPlan CheckInput(const ImportOptions& options, const pb::ClusterStatus& clu
                plan.expired_row_count);
   }
   if (!plan.unread_columns.empty()) {
-    fmt::print(stderr, "warning: these fields are ignored: {}{}\n",
-               absl::Utf8SafeCEscape(absl::StrJoin(plan.unread_columns, ", ")),
+    fmt::print(stderr, "warning: these fields are ignored: {}{}\n", FormatUnreadColumns(plan),
                plan.unread_columns.size() >= kMaxUnreadColumnCount
                    ? fmt::format(", and any others beyond these {}", plan.unread_columns.size())
                    : "");

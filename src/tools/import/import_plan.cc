@@ -1,5 +1,7 @@
 #include "tools/import/import_plan.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <absl/time/clock.h>
 #include <xxhash.h>
 
@@ -54,7 +56,7 @@ void CheckLabelColumns(const ImportPlan& plan, const ImportInput& input) {
                 is_item ? "--labels-column" : "--filter-column",
                 plan.unread_columns.empty()
                     ? ""
-                    : fmt::format("; the unread columns are {}", fmt::join(plan.unread_columns, ", ")));
+                    : fmt::format("; the unread columns are {}", FormatUnreadColumns(plan)));
   }
 }
 
@@ -298,6 +300,12 @@ ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache
     ApplyDigest(std::move(digests[index]), plan.batches[index], plan);
   if (plan.joined_backup) SummarizeBackupColumns(plan, runner);
   return plan;
+}
+
+std::string FormatUnreadColumns(const ImportPlan& plan) {
+  return absl::StrJoin(plan.unread_columns, ", ", [](std::string* text, const std::string& name) {
+    text->append(name.empty() ? "\"\"" : absl::Utf8SafeCEscape(name));
+  });
 }
 
 uint32_t ReadFirstDimension(const ImportInput& input) {

@@ -87,6 +87,9 @@ struct ImportPlan {
 ImportPlan PlanImport(const ImportInput& input, size_t batch_bytes, size_t cache_bytes,
                       const pb::ClusterStatus& cluster, ParallelRunner& runner);
 
+// Joins the escaped names of `plan.unread_columns` with commas. An empty name is shown as "".
+std::string FormatUnreadColumns(const ImportPlan& plan);
+
 // Returns the dimension of the first item, or else of the first user. Throws Error(kInvalid) if there is no
 // row, or if it exceeds kMaxDimension.
 uint32_t ReadFirstDimension(const ImportInput& input);
