@@ -47,7 +47,7 @@ BATCH_TIMEOUT = 0.1
 MAX_REQUEST_LABEL_BYTES = 2 << 20
 FIRST_PROGRESS_TIMEOUT = 60
 FIRST_TOPIC_ID_TIMEOUT = 10
-MAX_TOPIC_ID_TIMEOUT = 60  # The default of librdkafka's socket.timeout.ms.
+BROKER_TIMEOUT = 60  # The limit for any reply, and the default of librdkafka's socket.timeout.ms.
 PAGE_SIZE = 10
 MAX_SOURCE_OFFSET = 2**53 - 1
 CHECKPOINT_HASH_COUNT = 2**15  # A checkpoint has a message's offset in its other 38 bits.
@@ -62,6 +62,7 @@ EXPIRE_NAME_PATTERN = re.compile(
 SEPARATOR_TABLE = str.maketrans("", "", string.punctuation + string.whitespace)
 MAX_NAME_LENGTH = 200
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
+CONNECTION_ERRORS = (KafkaError._TIMED_OUT, KafkaError._TRANSPORT, KafkaError._ALL_BROKERS_DOWN)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
 NEW_PREFIX_TEXT = "a new --source-prefix to consume the topic from its start"
 RECREATED_TEXT = f"so the topic has been recreated. Pass {NEW_PREFIX_TEXT}"
@@ -458,7 +459,7 @@ class PartitionWriter:
 
 def list_partitions(consumer: Consumer, topic: str, brokers: list[str]) -> list[int]:
     """Also appends the addresses that `brokers` lacks."""
-    cluster = consumer.list_topics(topic, timeout=60)
+    cluster = consumer.list_topics(topic, timeout=BROKER_TIMEOUT)
     for broker in cluster.brokers.values():
         address = f"[{broker.host}]:{broker.port}" if ":" in broker.host else f"{broker.host}:{broker.port}"
         if address not in brokers:
@@ -467,6 +468,19 @@ def list_partitions(consumer: Consumer, topic: str, brokers: list[str]) -> list[
     if metadata.error:
         raise KafkaException(metadata.error)
     return list(metadata.partitions)
+
+
+def wait_for_partitions(consumer: Consumer, topic: str, brokers: list[str]) -> list[int]:
+    """Retries list_partitions until a broker answers. A new connection needs several replies."""
+    while True:
+        try:
+            return list_partitions(consumer, topic, brokers)
+        except KafkaException as exception:
+            (error,) = exception.args
+            if error.code() not in CONNECTION_ERRORS:
+                raise ConsumerError(f"cannot list the partitions of {topic}: {error.str()}") from None
+            logging.warning("cannot list the partitions of %s, and will retry: %s", topic, error.str())
+            time.sleep(1)
 
 
 def fetch_topic_id(brokers: list[str], topic: str, timeout: float) -> tuple[int, bool]:
@@ -515,7 +529,7 @@ def verify_topic_id(client: snapknn.Client, brokers: list[str], topic: str, sour
             )
         logging.warning("no broker reports the ID of topic %s; retrying", topic)
         if has_timed_out:
-            timeout = min(2 * timeout, MAX_TOPIC_ID_TIMEOUT)
+            timeout = min(2 * timeout, BROKER_TIMEOUT)
         time.sleep(1)
 
 
@@ -523,7 +537,7 @@ def store_start_offsets(client: snapknn.Client, consumer: Consumer, topic: str, 
     """Starts a new prefix at the oldest messages. Afterwards, even a stored offset 0 must be in the log."""
     marker_name = get_auxiliary_name("start", source_prefix)
     if client.get_offset(marker_name) == 0:
-        for partition in list_partitions(consumer, topic, []):
+        for partition in wait_for_partitions(consumer, topic, []):
             start_offset, _ = consumer.get_watermark_offsets(TopicPartition(topic, partition))
             initialize_source(client, f"{source_prefix}/{partition}", start_offset)
         initialize_source(client, marker_name, 1)
@@ -557,6 +571,7 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
         {
             "bootstrap.servers": arguments.brokers,
             "group.id": "snapknn",
+            "api.version.request.timeout.ms": BROKER_TIMEOUT * 1000,
             "enable.auto.commit": False,
             "enable.partition.eof": True,
             "auto.offset.reset": "error",  # Messages that Kafka has already deleted must not be skipped.
@@ -571,7 +586,7 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
     )
     source_prefix = arguments.source_prefix or topic
     database_path = arguments.invalid_message_database.absolute()
-    partitions = list_partitions(consumer, topic, brokers)
+    partitions = wait_for_partitions(consumer, topic, brokers)
     progress_timeout = FIRST_PROGRESS_TIMEOUT
 
     def refresh_partitions() -> list[int]:

@@ -9,11 +9,14 @@ import threading
 import time
 
 
-def start_tcp_proxy(endpoint: str, bytes_per_second: float = math.inf) -> socketserver.TCPServer:
-    """The rate applies to each connection. The caller shuts the server down."""
+def start_tcp_proxy(
+    endpoint: str, bytes_per_second: float = math.inf, setup_delay_s: float = 0
+) -> socketserver.TCPServer:
+    """The rate and the setup delay apply to each connection. The caller shuts the server down."""
 
     class ProxyHandler(socketserver.BaseRequestHandler):
         def handle(self):
+            time.sleep(setup_delay_s)
             with socket.create_connection(endpoint.split(":")) as server, contextlib.suppress(OSError):
                 peers = {self.request: server, server: self.request}
                 while data := (sender := select.select(peers, [], [])[0][0]).recv(1 << 16):

@@ -575,6 +575,37 @@ def test_broker_that_gave_no_topic_id_is_asked_last(monkeypatch):
     assert brokers == [topic.address, "silent:9092"]
 
 
+def test_consumer_starts_if_the_first_reply_takes_over_10_seconds(feed):
+    """10 s is the default of librdkafka's api.version.request.timeout.ms."""
+    topic = Topic()
+    topic.produce_items([1])
+    with start_tcp_proxy(topic.address, setup_delay_s=11) as proxy:
+        topic.address = f"127.0.0.1:{proxy.server_address[1]}"
+        with feed.run_consumer(topic):
+            wait_until(lambda: feed.client.get_offset("events/0") == 1, "it is applied", timeout_s=120)
+        proxy.shutdown()
+
+
+@pytest.mark.parametrize("error_name", ["_TIMED_OUT", "_TRANSPORT"])
+def test_start_waits_for_the_brokers_but_not_for_a_missing_topic(feed, monkeypatch, capsys, error_name):
+    codes = confluent_kafka.KafkaError
+    errors = [codes(getattr(codes, error_name))] * 2
+    missing_topic = types.SimpleNamespace(error=codes(codes.UNKNOWN_TOPIC_OR_PART))
+
+    class UnavailableConsumer(confluent_kafka.Consumer):
+        def list_topics(self, topic, timeout):
+            if errors:
+                raise confluent_kafka.KafkaException(errors.pop())
+            return types.SimpleNamespace(brokers={}, topics={topic: missing_topic})
+
+    topic = Topic()
+    monkeypatch.setattr(confluent_kafka, "Consumer", UnavailableConsumer)
+    monkeypatch.setattr(sys, "argv", ["", *feed.build_arguments(topic)])
+    with pytest.raises(SystemExit, match="1"):
+        runpy.run_path(str(COMMAND[1]), run_name="__main__")
+    assert "error: cannot list the partitions of events: Broker: Unknown topic" in capsys.readouterr().err
+
+
 def test_topic_id_timeout_doubles_only_after_a_timeout(monkeypatch):
     verify_topic_id = runpy.run_path(str(COMMAND[1]))["verify_topic_id"]
     errors, timeouts = [ConnectionRefusedError] + [TimeoutError] * 4, []
