@@ -43,6 +43,10 @@ class CoordinatorLink {
   // Returns when the newest heartbeat that a coordinator has accepted was sent.
   Duration GetAcceptedHeartbeatTime() const { return accepted_heartbeat_time_; }
   bool WasEverConnected() const { return engine_.GetPublication().has_revision(); }
+  // Returns 0 before the first placement.
+  size_t GetLiveNodeCount() const {
+    return engine_.GetTopology() ? engine_.GetTopology()->GetLiveNodes().size() : 0;
+  }
   // Returns whether the cluster may need an election. That includes a heartbeat that is late but has not
   // failed.
   bool IsCoordinatorSuspected() const { return !is_connected_ || is_heartbeat_late_ || IsInHandover(); }

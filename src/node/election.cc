@@ -63,6 +63,7 @@ void Election::HandleAnnouncement(const pb::TermAnnouncement& announcement) {
   if (announcement.event() != pb::TermAnnouncement::RESIGNED) return;
   if (is_stopped_) throw Error(ErrorCode::kTryAgain, "the node is shutting down");
   is_nominated_ = true;
+  nominating_coordinator_ = coordinator;
 }
 
 Task<> Election::RunElections() {
@@ -71,13 +72,28 @@ Task<> Election::RunElections() {
       dependencies_.config.failure_timeout / (dependencies_.config.node_count > 128 ? 5 : 30);
   while (true) {
     co_await link_.GetChangeSignal().WaitUntil([&] { return link_.IsCoordinatorSuspected(); });
-    is_nominated_ = false;
-    const std::optional<Error> error = co_await CatchError(WatchHead());
-    if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
-    link_.SetElectionFailure(error ? error->what() : "");
+    std::optional<Error> error;
+    if (std::exchange(is_nominated_, false) || DrawWatchTurn()) {
+      CountProbe("head_watched");
+      error = co_await CatchError(WatchHead());
+      if (error && error->GetCode() == ErrorCode::kInvalid) throw Error(*error);
+      link_.SetElectionFailure(error ? error->what() : "");
+    }
     const Duration delay = (error ? 4 : 1) * (period / 2 + Duration(runtime.GetRandom() % period.count()));
     co_await link_.GetChangeSignal().WaitUntil([&] { return is_nominated_; }, delay);
   }
+}
+
+// A slow coordinator delays the heartbeats of all nodes at once, and their reads would delay its own lease
+// renewals. A few early readers suffice for a prompt election. All nodes read once it may have happened.
+bool Election::DrawWatchTurn() {
+  constexpr size_t kEarlyReaderCount = 32;
+  Runtime& runtime = dependencies_.runtime;
+  const size_t node_count = link_.GetLiveNodeCount();
+  const Duration election_time =
+      link_.GetAcceptedHeartbeatTime() + coordinator::GetLeaseDuration(dependencies_.config.failure_timeout);
+  return node_count <= kEarlyReaderCount || link_.IsInHandover() ||
+         runtime.GetMonotonicTime() >= election_time || runtime.GetRandom() % node_count < kEarlyReaderCount;
 }
 
 void Election::BindToCluster(const pb::Head& head) {
@@ -149,6 +165,10 @@ bool Election::IsCandidacyDue(const pb::Head& head) const {
       std::clamp(link_.GetLoad().loop_delay_share() / coordinator::kMaxNormalLoopDelayFraction, 1.0, 10.0);
   if (!head.has_resigned())
     due_time += std::chrono::ceil<Duration>(factor * std::chrono::milliseconds(head.failure_timeout_ms()));
+  // Every node reads the head during a handover, so one of many would otherwise precede the nominated one.
+  if (head.has_resigned() && link_.IsInHandover() &&
+      rpc::GetCoordinatorDestination(head) != nominating_coordinator_)
+    due_time += dependencies_.config.failure_timeout / 10;
   // No peer is known to reach a new process, so the members that have survived the coordinator go first.
   if (!head_bytes_->empty() && !link_.WasEverConnected()) {
     // Members of an earlier release may be running, and any of them must get the chance to go first.

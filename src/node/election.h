@@ -27,6 +27,8 @@ class Election {
   std::shared_ptr<coordinator::Coordinator> GetCoordinator() const;
 
   void HandleAnnouncement(const pb::TermAnnouncement& announcement);
+  // Returns whether this node, which suspects the coordinator, reads the head now.
+  bool DrawWatchTurn();
   // Reads the head once, connects to the coordinator that it names, and runs for election if the role is
   // vacant.
   Task<> WatchHead();
@@ -45,7 +47,8 @@ class Election {
   DataDirectory& directory_;
   std::shared_ptr<coordinator::Coordinator> coordinator_;
   bool is_stopped_ = false;
-  bool is_nominated_ = false;
+  bool is_nominated_ = false;  // Reset by the next read of the head.
+  net::Destination nominating_coordinator_;
   bool has_handed_over_when_drained_ = false;  // Reset once another node's term has accepted a heartbeat.
   Duration own_term_end_time_{};
   uint64_t own_term_renewal_count_ = 0;  // In the head that last elected this node.
