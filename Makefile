@@ -171,7 +171,7 @@ sanitize: test-asan test-tsan ## Run the C++ tests under the sanitizers
 
 # Two frames per allocation need no unwinding, and fewer would disable the leak check. Run a failed test directly for 30.
 test-asan: build-asan
-	ASAN_OPTIONS=malloc_context_size=2 $(CTEST) --test-dir build/asan
+	ASAN_OPTIONS=malloc_context_size=2:allocator_release_to_os_interval_ms=-1 $(CTEST) --test-dir build/asan
 
 # The simulation and its scenarios start no thread. Each scenario still runs with its first parameter, for the order of locks.
 test-tsan: build-tsan
