@@ -35,6 +35,7 @@ Process::Process(Scheduler& scheduler, std::string name, const MachineConditions
 std::string_view Process::GetRunningName() { return running_name; }
 
 Duration Process::GetMonotonicTime() {
+  if (reads_until_jump_ > 0 && --reads_until_jump_ == 0) clock_origin_ += jump_duration_;
   const Duration time = scheduler_.GetTime();
   return clock_origin_ + std::chrono::duration_cast<Duration>(time * conditions_.clock_rate);
 }

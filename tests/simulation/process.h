@@ -72,6 +72,12 @@ class Process : public Runtime, public std::enable_shared_from_this<Process> {
   void PostCallback(std::function<void()> callback);
   // Handles the events that arrived during a pause. Call it after clearing `is_paused`.
   void ResumeProcess() { SchedulePoll(); }
+  // Advances the monotonic clock by `duration` at its `read_count`-th read from now. To the process, that is
+  // a pause in the middle of an event.
+  void ScheduleClockJump(uint64_t read_count, Duration duration) {
+    reads_until_jump_ = read_count;
+    jump_duration_ = duration;
+  }
   // Runs each pending storage job with probability 1/2: those that a crash interrupts.
   void RunInterruptedStorageJobs();
   // Drops every pending callback and job. No code of this process runs afterwards, except destructors.
@@ -90,6 +96,8 @@ class Process : public Runtime, public std::enable_shared_from_this<Process> {
   const MachineConditions& conditions_;
   std::function<void(const Error&)> on_fatal_error_;
   Duration clock_origin_;
+  uint64_t reads_until_jump_ = 0;
+  Duration jump_duration_{};
   ShuffledRunner runner_;
   boost::asio::io_context context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
   TimerId last_id_ = 0;

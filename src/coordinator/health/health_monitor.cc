@@ -234,6 +234,8 @@ std::vector<pb::Member> HealthMonitor::ChooseNodes() const {
 Task<bool> HealthMonitor::TestNodes() {
   const Duration start_time = term_.GetTime();
   const std::vector<pb::Member> processes = ChooseNodes();
+  // Heartbeats may have become overdue since the caller counted the running nodes.
+  if (processes.size() < 2) co_return false;
   const auto get_record = [&](size_t index) -> const Membership::NodeRecord& {
     return membership_.GetRecords().at(processes[index].name());
   };
