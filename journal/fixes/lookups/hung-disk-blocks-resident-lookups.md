@@ -1,4 +1,4 @@
-# A hung disk fails forwarded lookups of resident lists (open)
+# A hung disk fails forwarded lookups of resident lists
 
 **Found by** a model tester of the [bound on replies](resumed-node-lookup-backlog.md), which caused it.
 
@@ -6,7 +6,15 @@
 
 **Cause.** Batches that wait for the disk keep their bytes in `ReplyLimiter`, so their connection starts no further request.
 
-**Why it is open.** It takes two faults, and the lookups of spilled lists fail then in any case. Without the bound, a single pause took a node to five times its memory limit, which is worse.
-No fix was attempted. One would bound the batches that wait for the disk separately, and answer the resident lists of the others.
+**Fix.** If the node's disk finishes no batch for half of the failure timeout, which is how long the peer waits, a waiting batch is *abandoned*: it is answered with its resident lists, and its blocked ones count as unavailable.
+That releases its bytes. A read cannot be cancelled, so with four abandoned batches outstanding, the peers' batches start no further read. The memory therefore stays bounded, which was the purpose of the limiter.
 
-**Test.** `tests/known_issues/test_resident_lists_on_a_hung_disk.py` is an expected failure.
+| Option that was not built | Drawback |
+|---|---|
+| Abandon after a fixed time, whatever the disk's progress | It fails lookups on a disk that is only busy, for which the peer keeps waiting |
+| Start no read while one batch is abandoned | One stuck read would fail all spilled lists, although the other lookup threads are free |
+| Start reads again after each finished one | On a very slow disk, each completion would admit a whole window of batches, without a bound |
+
+Resident lists can still fail during the first timeouts after the disk hangs, until four batches are abandoned.
+
+**Test.** `tests/regression/test_resident_lists_on_a_hung_disk.py` failed in 3 of 3 runs on release 0.7.0, and passed in 4 of 4 with the fix.

@@ -17,6 +17,9 @@ constexpr size_t kMaxRunningLocalBatches = 64;
 // The other copy answers overdue queries, so no client's budget bounds them. A peer with more of them gets no
 // hedged query, and is not preferred to a copy with fewer.
 constexpr size_t kMaxOverdueQueries = 16 * kMaxBatchSize;
+// This many abandoned batches can occupy every thread of Pool::kLookup, so the peers' batches add no further
+// job.
+constexpr size_t kMaxAbandonedBatches = 4;
 
 void FillEntry(LookupEntry& entry, ListOutcome outcome, std::string_view ids, std::string_view scores) {
   entry.is_present = outcome == ListOutcome::kPresent;
@@ -77,14 +80,15 @@ void ListFetcher::ServePeer(std::string bytes, Callback<std::string> callback) {
   // The peers replace the batches that time out, so the queue would otherwise grow without a bound.
   const Duration deadline = runtime_.GetMonotonicTime() + failure_timeout_;
   peer_scheduler_.RunWork([this, deadline, bytes = std::move(bytes), callback = std::move(callback)] {
-    if (runtime_.GetMonotonicTime() <= deadline) return AnswerQueries(bytes, callback);
+    if (runtime_.GetMonotonicTime() <= deadline) return AnswerQueries(bytes, /*is_local=*/false, callback);
     callback(
         Error(ErrorCode::kBusy, "the lookup has waited over {} ms behind others", failure_timeout_ / 1ms));
   });
 }
 
-void ListFetcher::AnswerQueries(std::string_view bytes, const Callback<std::string>& callback) {
-  const std::vector<ListQuery> queries = CopyArray<ListQuery>(bytes);
+void ListFetcher::AnswerQueries(std::string_view bytes, bool is_local,
+                                const Callback<std::string>& callback) {
+  std::vector<ListQuery> queries = CopyArray<ListQuery>(bytes);
   std::string reply;
   std::vector<ListQuery> blocked_queries;
   auto next_query = queries.begin();
@@ -95,10 +99,32 @@ void ListFetcher::AnswerQueries(std::string_view bytes, const Callback<std::stri
               AppendListReply(reply, outcome, ids, scores);
             });
   if (blocked_queries.empty()) return callback(std::move(reply));
-  SpawnTask(runtime_, [this, queries, reply = std::move(reply), blocked_queries, callback]() -> Task<> {
+  if (!is_local && abandoned_batch_count_ >= kMaxAbandonedBatches)
+    return callback(MergeReplies(queries, reply, ""));
+  const auto batch =
+      std::make_shared<BlockedBatch>(BlockedBatch{std::move(queries), std::move(reply), callback});
+  if (!is_local) StartDiskTimeout(batch);
+  SpawnTask(runtime_, [this, batch, blocked_queries = std::move(blocked_queries)]() -> Task<> {
     const std::string blocked_reply = co_await ReadBlockedLists(runtime_, engine_, metric_, blocked_queries);
-    callback(MergeReplies(queries, reply, blocked_reply));
+    ++finished_disk_batch_count_;
+    runtime_.CancelTimer(batch->timer);
+    if (batch->callback) co_return batch->callback(MergeReplies(batch->queries, batch->reply, blocked_reply));
+    --abandoned_batch_count_;
   });
+}
+
+// A running batch holds a part of its peer's share of the replies (net/reply_limiter.h), for which batches of
+// resident lists wait. So if the disk finishes nothing for as long as the peer waits, the batch is abandoned:
+// its blocked lists are reported as unavailable.
+void ListFetcher::StartDiskTimeout(const std::shared_ptr<BlockedBatch>& batch) {
+  batch->timer =
+      runtime_.StartTimer(failure_timeout_ / 2, [this, batch, start_count = finished_disk_batch_count_] {
+        if (finished_disk_batch_count_ > start_count) return StartDiskTimeout(batch);
+        CountProbe("blocked_batch_abandoned");
+        ++abandoned_batch_count_;
+        const BlockedBatch abandoned = std::exchange(*batch, {});
+        abandoned.callback(MergeReplies(abandoned.queries, abandoned.reply, ""));
+      });
 }
 
 void ListFetcher::FetchLists(const LookupRequest& request, const pb::ReadableSnapshot& snapshot,
@@ -241,7 +267,7 @@ void ListFetcher::StartBatch(const std::shared_ptr<Batch>& batch) {
   };
   if (is_local) {
     ++running_local_batch_count_;
-    AnswerQueries(queries, on_reply);
+    AnswerQueries(queries, /*is_local=*/true, on_reply);
     batch->is_reading_local_disk = true;
     return;
   }

@@ -63,6 +63,14 @@ class ListFetcher {
     size_t overdue_query_count = 0;  // Its part of Peer::overdue_query_count.
   };
 
+  // A batch of which some lists are being read on Pool::kLookup.
+  struct BlockedBatch {
+    std::vector<ListQuery> queries;
+    std::string reply;               // Those lists are kWouldBlock in it.
+    Callback<std::string> callback;  // Null once the batch is abandoned.
+    Runtime::TimerId timer = 0;
+  };
+
   struct Peer {
     Duration slow_until{};  // The other copy is preferred until this time.
     Duration reply_time{};  // The peer last replied at this time, to this batch.
@@ -75,7 +83,8 @@ class ListFetcher {
   void ForwardLookup(QueuedLookup lookup, std::span<const ListQuery> queries);
   void ServePeer(std::string bytes, Callback<std::string> callback);
   // Takes packed ListQuery values, and replies with their lists in the wire format.
-  void AnswerQueries(std::string_view bytes, const Callback<std::string>& callback);
+  void AnswerQueries(std::string_view bytes, bool is_local, const Callback<std::string>& callback);
+  void StartDiskTimeout(const std::shared_ptr<BlockedBatch>& batch);
 
   // Returns the two nodes that hold the user, the preferred one first. The second may be kNoNode.
   std::pair<rpc::NodeId, rpc::NodeId> ChooseCopies(uint64_t user_id, bool is_blocked) const;
@@ -110,6 +119,8 @@ class ListFetcher {
   std::map<rpc::NodeId, Peer> peers_;
   size_t running_local_batch_count_ = 0;  // Includes those that have timed out, until their reads finish.
   std::deque<std::shared_ptr<Batch>> deferred_local_batches_;
+  uint64_t finished_disk_batch_count_ = 0;
+  size_t abandoned_batch_count_ = 0;  // Batches of peers that have been answered, but are still being read.
 };
 
 }  // namespace snapknn::node

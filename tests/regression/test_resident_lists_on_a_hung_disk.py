@@ -1,17 +1,16 @@
-"""Forwarded lookups of resident lists wait behind those of spilled lists."""
+"""Forwarded lookups of resident lists do not wait for those of spilled lists on a hung disk."""
 
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
 
-from tests.known_issues.expected_failure import check_promise, expect_failure
 from tests.regression.test_lookup_memory import BATCH_SIZE, USER_COUNT, start_cluster_with_shim
+from tests.support.client import wait_until
 from tests.support.processes import find_coordinator, stop_process
 
 
 @pytest.mark.slow
-@expect_failure("batches that wait for the disk keep their share of the replies", is_deterministic=False)
 def test_only_copy_answers_resident_lists_while_its_disk_hangs(start_cluster, tmp_path, monkeypatch):
     cluster, hung_node, shim = start_cluster_with_shim(start_cluster, tmp_path, monkeypatch)
     coordinator = find_coordinator(cluster)
@@ -43,4 +42,6 @@ def test_only_copy_answers_resident_lists_while_its_disk_hangs(start_cluster, tm
         readable_ids = list_readable_users(resident_ids)
     finally:
         shim.control["is_disk_hung"] = 0
-    check_promise(readable_ids == resident_ids, f"{len(readable_ids)} of {len(resident_ids)} were readable")
+    assert resident_ids
+    assert readable_ids == resident_ids
+    wait_until(lambda: list_readable_users(sample_ids) == list(sample_ids), "the spilled lists are readable")
