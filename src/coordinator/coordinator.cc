@@ -395,7 +395,6 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   RequireLease();
   pb::ClusterStatus status = status_.DescribeCluster();
   sequencer_.DescribeWrites(status);
-  down_nodes_.DescribeDownNodes(status);
   if (!state_.topology) co_return status;
   capacity_.DescribeHeadroom(sequencer_.GetBacklog(), status);
   domains_.DescribeDomains(status);
@@ -424,18 +423,32 @@ Task<> Coordinator::AdvanceCounters(pb::AdminRequest::Advance advance) {
   });
 }
 
+Task<> Coordinator::DrainNode(std::string name, uint32_t min_copy_count) {
+  std::string joining_name;
+  for (const auto& [node_name, record] : membership_.GetRecords()) {
+    if (membership_.IsAboutToJoin(record)) joining_name = node_name;
+  }
+  const auto require_headroom = [&] {
+    Capacity::UsagesByName absent_usages;
+    for (const auto& [node_name, record] : membership_.GetRecords()) {
+      if (!membership_.IsLive(record.member) && record.usage.memory_limit_bytes() > 0)
+        absent_usages[node_name] = &record.usage;
+    }
+    capacity_.RequireHeadroomForDrain(name, sequencer_.GetBacklog(), absent_usages);
+  };
+  try {
+    co_await recovery_.DrainNode(name, min_copy_count, require_headroom);
+  } catch (const Error& error) {
+    if (error.GetCode() != ErrorCode::kInvalid || joining_name.empty() || !membership_.HasQuorum()) throw;
+    throw Error(ErrorCode::kTryAgain, "the drain of '{}' waits until '{}' has joined", name, joining_name);
+  }
+}
+
 Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   RequireAuthority();
   term_.CheckDeadline(request.fence(), ErrorCode::kTryAgain);
   if (request.has_drain_node()) {
-    co_await recovery_.DrainNode(request.drain_node(), request.drain_copy_count(), [&] {
-      Capacity::UsagesByName absent_usages;
-      for (const auto& [name, record] : membership_.GetRecords()) {
-        if (!membership_.IsLive(record.member) && record.usage.memory_limit_bytes() > 0)
-          absent_usages[name] = &record.usage;
-      }
-      capacity_.RequireHeadroomForDrain(request.drain_node(), sequencer_.GetBacklog(), absent_usages);
-    });
+    co_await DrainNode(request.drain_node(), request.drain_copy_count());
   } else if (request.has_undrain_node()) {
     co_await recovery_.UndrainNode(request.undrain_node(), Duration(request.fence().heartbeat_time_ns()),
                                    [&](uint64_t memory_limit_bytes) {

@@ -61,6 +61,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   // Waits until the calling task is the only owner of this object.
   Task<> FreeState();
   Task<> AdvanceCounters(pb::AdminRequest::Advance advance);
+  // A refusal is Error(kTryAgain) while a node is about to join, since that node may remove its cause.
+  Task<> DrainNode(std::string name, uint32_t min_copy_count);
   // Throws unless the node's data and settings fit this cluster.
   void CheckHeartbeat(const pb::HeartbeatRequest& request);
   void StopWork();
@@ -110,8 +112,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
       term_,        state_,     phases_,    steps_,      sequencer_,
       schedule_,    capacity_,  retention_, background_, space_gate_,
       compactions_, replanner_, recovery_,  rounds_,     std::bind_front(&Coordinator::SpawnWork, this)};
-  StatusReporter status_{term_, state_, phases_, membership_, steps_, repair_, recovery_};
   DownNodeProber down_nodes_{term_, state_, membership_, rpc_};
+  StatusReporter status_{term_, state_, phases_, membership_, steps_, repair_, recovery_, down_nodes_};
   ReadFence read_fence_{term_, state_, membership_, rpc_};
   TermAnnouncer announcer_{term_.GetRuntime(), state_, membership_, rpc_};
 

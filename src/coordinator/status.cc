@@ -183,16 +183,27 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
                                       std::abs(offset_ms) / 1000, offset_ms > 0 ? "ahead of" : "behind"));
     }
   }
-  if (down_nodes.empty()) return;
-  status.add_problems(
-      fmt::format("{} {} down", topology->FormatNames(down_nodes), down_nodes.size() == 1 ? "is" : "are"));
-  if (new_node_name.empty() || membership_.HasQuorum()) return;
+  DescribeDownNodes(down_nodes, status);
+  if (down_nodes.empty() || new_node_name.empty() || membership_.HasQuorum()) return;
   status.add_problems(fmt::format(
       "new nodes such as {} cannot join until a majority of the members is live. If a member has a new "
       "--advertise-host or --peer-listen, its default name has changed: restart it with its former name, "
       "such as "
       "--name {}",
       new_node_name, topology->GetMember(down_nodes.front()).name()));
+}
+
+// Each node is in one problem: its own with the cause, or else one that all nodes without a known cause
+// share.
+void StatusReporter::DescribeDownNodes(std::span<const rpc::NodeId> nodes, pb::ClusterStatus& status) const {
+  std::vector<rpc::NodeId> unprobed_nodes;
+  for (const rpc::NodeId node : nodes) {
+    const std::string problem = down_nodes_.DescribeDownNode(state_.topology->GetMember(node).name());
+    problem.empty() ? unprobed_nodes.push_back(node) : status.add_problems(problem);
+  }
+  if (unprobed_nodes.empty()) return;
+  status.add_problems(fmt::format("{} {} down", state_.topology->FormatNames(unprobed_nodes),
+                                  unprobed_nodes.size() == 1 ? "is" : "are"));
 }
 
 }  // namespace snapknn::coordinator

@@ -1,6 +1,7 @@
 // Describes the cluster for operators.
 #pragma once
 
+#include "coordinator/health/down_node_prober.h"
 #include "coordinator/rounds/epoch_starter.h"
 #include "coordinator/state/progress.h"
 
@@ -10,14 +11,15 @@ class StatusReporter {
  public:
   StatusReporter(const Term& term, const ClusterState& state, const PhaseTracker& phases,
                  const Membership& membership, const StepCaller& steps, const SegmentRepair& repair,
-                 const EpochStarter& recovery)
+                 const EpochStarter& recovery, const DownNodeProber& down_nodes)
       : term_(term),
         state_(state),
         phases_(phases),
         membership_(membership),
         steps_(steps),
         repair_(repair),
-        recovery_(recovery) {}
+        recovery_(recovery),
+        down_nodes_(down_nodes) {}
 
   // Samples the progress of long work. `backlog_bytes` is the size of the writes that await a round.
   void RecordProgress(uint64_t backlog_bytes);
@@ -32,6 +34,7 @@ class StatusReporter {
   void DescribeWork(pb::ClusterStatus& status) const;
   void DescribeSegments(pb::ClusterStatus& status) const;
   void DescribeNodes(pb::ClusterStatus& status) const;
+  void DescribeDownNodes(std::span<const rpc::NodeId> nodes, pb::ClusterStatus& status) const;
 
   const Term& term_;
   const ClusterState& state_;
@@ -40,6 +43,7 @@ class StatusReporter {
   const StepCaller& steps_;
   const SegmentRepair& repair_;
   const EpochStarter& recovery_;
+  const DownNodeProber& down_nodes_;
 
   ProgressMeter load_progress_{"load"};
   ProgressMeter join_progress_{"join"};

@@ -74,8 +74,14 @@ TEST_P(ReadinessTest, RollingRestartFailsNoLookup) {
 TEST_P(ReadinessTest, LostNodeIsAProblemUntilItReturns) {
   cluster_->KillProcess(GetPeer(0));
   AdvanceTime(5s);
-  EXPECT_THAT(GetStatus(coordinator_).GetValue().problems(),
-              testing::Contains(simulation::GetNodeName(GetPeer(0)) + " is down"));
+  EXPECT_THAT(
+      GetStatus(coordinator_).GetValue().problems(),
+      testing::Contains(testing::StartsWith(simulation::GetNodeName(GetPeer(0)) + " is down")).Times(1));
+  AdvanceTime(5s);
+  const auto problems = GetStatus(coordinator_).GetValue().problems();
+  EXPECT_THAT(problems, testing::Contains(testing::HasSubstr(" is down")).Times(1));
+  EXPECT_THAT(problems,
+              testing::Contains(testing::StartsWith(simulation::GetNodeName(GetPeer(0)) + " is down: ")));
   cluster_->StartProcess(GetPeer(0));
   WaitUntilReady(GetPeer(0));
   EXPECT_THAT(GetStatus(coordinator_).GetValue().problems(),

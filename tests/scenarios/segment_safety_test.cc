@@ -487,6 +487,20 @@ TEST_P(SegmentSafetyTest, DrainLowersTheCopyCountOnlyOnRequest) {
   EXPECT_THAT(RunAdminAction(coordinator_, request), HasSubstr("would leave 1 nodes, but data needs 2"));
 }
 
+TEST_P(SegmentSafetyTest, DrainWaitsForANodeThatIsAboutToJoin) {
+  for (size_t index = 0; index < 2; ++index) DrainNode(coordinator_, GetPeer(index));
+  ASSERT_THAT(RequestDrain(coordinator_, GetPeer(2)), HasSubstr("would leave 2 nodes"));
+  cluster_->AddMachine();
+  // The slow tests of the new node keep it outside the placement for a while.
+  cluster_->GetConditions(kNodeCount).storage_job_delay = 100ms;
+  WaitForStatus(coordinator_, [](const pb::ClusterStatus& status) { return status.nodes_size() == 4; });
+  std::set<std::string> results;
+  MeasureTimeUntil([&] { return *results.insert(RequestDrain(coordinator_, GetPeer(2))).first == "OK"; });
+  EXPECT_THAT(results,
+              testing::ElementsAre("OK", fmt::format("TRYAGAIN the drain of '{}' waits until '{}' has joined",
+                                                     GetNodeName(GetPeer(2)), GetNodeName(kNodeCount))));
+}
+
 TEST_P(SegmentSafetyTest, DrainThatWouldRemoveTheMajorityIsRefused) {
   for (size_t index = 0; index < 2; ++index) cluster_->KillProcess(GetPeer(index));
   AdvanceTime(10s);

@@ -36,11 +36,11 @@ Task<> DownNodeProber::RunProbes() {
   }
 }
 
-void DownNodeProber::DescribeDownNodes(pb::ClusterStatus& status) const {
-  for (const auto& [name, cause] : causes_) {
-    if (IsDown(state_.topology->GetMember(state_.topology->FindNode(name))))
-      status.add_problems(fmt::format("{} is down: {}", name, cause));
-  }
+std::string DownNodeProber::DescribeDownNode(const std::string& name) const {
+  const auto entry = causes_.find(name);
+  if (entry == causes_.end() || !IsDown(state_.topology->GetMember(state_.topology->FindNode(name))))
+    return "";
+  return fmt::format("{} is down: {}", name, entry->second);
 }
 
 std::string DownNodeProber::DescribeFirstDownNode() const {

@@ -14,8 +14,9 @@ class DownNodeProber {
 
   // Calls each member that is down about once per failure timeout, until the term ends.
   Task<> RunProbes();
-  // Adds a problem with the outcome of the last call for each member that is still down.
-  void DescribeDownNodes(pb::ClusterStatus& status) const;
+  // Returns a problem with the outcome of the last call to the member `name`, or an empty string if it has
+  // had no call or is no longer down.
+  std::string DescribeDownNode(const std::string& name) const;
   // Returns that problem for one member of the last calls, or an empty string.
   std::string DescribeFirstDownNode() const;
 

@@ -97,6 +97,11 @@ class Membership {
   std::vector<rpc::NodeId> ListFailedNodes() const;
   bool HasFailedNode() const { return !ListFailedNodes().empty(); }
   bool HasJoiningNode() const;
+  // Returns whether the process is outside the placement, but enters it unless it fails a test.
+  bool IsAboutToJoin(const NodeRecord& record) const {
+    return record.has_heartbeat && IsSendingHeartbeats(record) && !record.is_stopping &&
+           !IsLive(record.member) && !IsRetired(record.member) && GetFault(record).empty();
+  }
 
   // Records `fault`, and keeps the nodes out of the placement until AdmitNode. Returns false, and quarantines
   // none, if too few nodes would remain.
@@ -112,6 +117,10 @@ class Membership {
 
   // Returns the duration of a new read lease, or zero. `last_commit_time` is when the last commit started.
   Duration GrantLease(const pb::Member& process, Duration last_commit_time);
+  // Returns whether the live process of `node` may still answer from a read lease.
+  bool MayHoldLease(rpc::NodeId node) const {
+    return leases_.GetLeaseEnd(state_.topology->GetMember(node).incarnation()) > term_.GetTime();
+  }
   // Call this before `placement` is sent to the metadata store.
   void ProposePlacement(const pb::Placement& placement);
   const ReadLeases& GetReadLeases() const { return leases_; }

@@ -48,6 +48,11 @@ class ReadLeases {
 
   // Returns when the lease of each process in the placement ends, by its incarnation.
   const std::map<uint64_t, Duration>& GetLeaseEnds() const { return lease_ends_; }
+  // Returns zero for a process outside the placement.
+  Duration GetLeaseEnd(uint64_t incarnation) const {
+    const auto entry = lease_ends_.find(incarnation);
+    return entry == lease_ends_.end() ? Duration{} : entry->second;
+  }
   // Returns when the last lease ends that a process outside the placement may hold.
   Duration GetEvictedNodeLeaseEnd() const { return evicted_node_lease_end_; }
 
