@@ -136,3 +136,23 @@ def test_invalid_input_sends_nothing(empty_cluster, client, tmp_path):
         (path := tmp_path / "labels.jsonl").write_text(text)
         assert cause in get_error(vectors, "--item-labels", path)
     assert client.get_status()["last_position"] == position
+
+
+@pytest.mark.parametrize("flags", [(), ("--quoting", "none")])
+@pytest.mark.parametrize("text", [r'{"c\\\\d"}', r'{"a\tb"}', r'["c\\\\d"]', r'["\\u0001"]'])
+def test_escapes_of_the_postgresql_text_format_change_no_label(empty_cluster, tmp_path, text, flags):
+    (path := tmp_path / "items.tsv").write_text(f"id\tvector\ttags\n10\t{VECTORS[0]}\t{text}\n")
+    output = get_error_output(empty_cluster, "import", "--items", path, "--labels-column", "tags", *flags)
+    assert 'line 2: column "tags" has the escape \\' in output
+
+
+@pytest.mark.parametrize(
+    ("text", "quoting", "labels"),
+    [(r'["\u00e9\""]', "none", ('é"',)), (r"\N", "none", ()), (r"['c\\d']", "rfc4180", ("c\\d",))],
+)
+def test_unquoted_labels_with_one_reading(empty_cluster, client, tmp_path, text, quoting, labels):
+    (path := tmp_path / "items.tsv").write_text(f"id\tvector\ttags\n10\t{VECTORS[0]}\t{text}\n")
+    run_command(
+        empty_cluster, "import", "--items", path, "--labels-column=tags", "--quoting", quoting, "--wait"
+    )
+    assert client.get_item(10).labels == labels

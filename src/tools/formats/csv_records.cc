@@ -66,10 +66,14 @@ void TakeCsvRecord(std::string_view& text, const CsvDialect& dialect, CsvRecord&
   text.remove_prefix(std::min(line_end + 1, text.size()));
 }
 
+bool IsFieldQuoted(const CsvRecord& record, size_t index) {
+  const size_t offset = record.fields[index].data() - record.text.data();
+  return offset > 0 && record.text[offset - 1] == '"';
+}
+
 std::string UnescapeField(const CsvRecord& record, size_t index, CsvQuoting quoting) {
   const std::string_view field = record.fields[index];
-  const size_t offset = field.data() - record.text.data();
-  if (offset == 0 || record.text[offset - 1] != '"') return std::string(field);
+  if (!IsFieldQuoted(record, index)) return std::string(field);
   const absl::string_view text(field.data(), field.size());
   return quoting == CsvQuoting::kBackslash ? absl::StrReplaceAll(text, {{"\\\\", "\\"}, {"\\\"", "\""}})
                                            : absl::StrReplaceAll(text, {{"\"\"", "\""}});

@@ -36,6 +36,8 @@ struct CsvRecord {
 // Removes the first record from `text`, and stores it in `record`, whose memory is reused.
 void TakeCsvRecord(std::string_view& text, const CsvDialect& dialect, CsvRecord& record);
 
+bool IsFieldQuoted(const CsvRecord& record, size_t index);
+
 // Returns the value of field `index` without the escapes of a quoted field.
 std::string UnescapeField(const CsvRecord& record, size_t index, CsvQuoting quoting);
 

@@ -142,6 +142,24 @@ void CheckRecord(const CsvFile& file, const CsvRecord& record, uint64_t line_num
   }
 }
 
+// PostgreSQL's text format escapes backslashes and control characters, and other writers without quotes do
+// not. So the same text can stand for two different labels.
+void CheckLabelEscapes(const CsvFile& file, const CsvRecord& record, uint64_t line_number) {
+  const size_t index = *file.header.label_index;
+  if (file.options.quoting.value_or(CsvQuoting::kNone) != CsvQuoting::kNone || IsFieldQuoted(record, index))
+    return;
+  const std::string_view field = record.fields[index];
+  const auto escape = std::ranges::adjacent_find(field, [](char first, char second) {
+    return first == '\\' && std::string_view("\\bfnrtv").find(second) != std::string_view::npos;
+  });
+  if (escape == field.end()) return;
+  ThrowAtLine(file, line_number,
+              "column {} has the escape {}, which gives another label if PostgreSQL's text format added it; "
+              "write the file with FORMAT csv or as JSON{}",
+              QuoteText(file.header.names[index]), std::string_view(escape, escape + 2),
+              file.options.quoting ? "" : ", or pass --quoting rfc4180 if a CSV writer wrote it");
+}
+
 // Appending to a file, or concatenating files, repeats the header.
 bool IsRepeatedHeader(const CsvFile& file, const CsvRecord& record, uint64_t line_number) {
   const CsvHeader& header = file.header;
@@ -196,7 +214,10 @@ void VisitRecords(const std::shared_ptr<const CsvFile>& file, const CsvBlock& bl
     for (const size_t index : unread_indices) {
       if (!IsMissingValue(record.fields[index])) filled_columns.push_back(header.names[index]);
     }
-    if (header.label_index) labels = UnescapeField(record, *header.label_index, header.dialect.quoting);
+    if (header.label_index) {
+      CheckLabelEscapes(*file, record, line_number);
+      labels = UnescapeField(record, *header.label_index, header.dialect.quoting);
+    }
     const RowFields fields{.id = record.fields[header.id_index],
                            .expire_time = header.expire_index ? record.fields[*header.expire_index] : "",
                            .vector = record.fields[header.vector_index],
