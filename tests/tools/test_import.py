@@ -313,6 +313,9 @@ def test_directory_of_part_files(empty_cluster, client, tmp_path):
         ("a.hdf5", b"\x89HDF", "an HDF5 file"),
         ("a.bvecs", b"\2\0\0\0", "a .bvecs file"),
         ("a.csv", "id,vector".encode("utf-16"), "UTF-16 text"),
+        ("a.tsv", "id,vector".encode("utf-16-le"), "UTF-16 text"),
+        ("a.jsonl", '{"id": 1}'.encode("utf-16-be"), "UTF-16 text"),
+        ("a.csv.gz", gzip.compress("id,vector".encode("utf-16"), mtime=0), "UTF-16 text"),
     ],
 )
 def test_unsupported_format_is_named(empty_cluster, tmp_path, name, contents, message):

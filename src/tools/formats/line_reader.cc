@@ -9,6 +9,7 @@
 #include <boost/iostreams/filter/gzip.hpp>
 #include <boost/iostreams/filter/lzma.hpp>
 #include <boost/iostreams/filtering_stream.hpp>
+#include <utility>
 
 #include "base/error.h"
 #include "tools/formats/file_format.h"
@@ -106,8 +107,16 @@ LineReader::LineReader(const std::filesystem::path& path)
       decompressor_(CreateDecompressor(*file_)) {}
 
 LineBlock LineReader::ReadBlock(size_t min_size) {
-  if (decompressor_) return DecompressBlock(min_size, /*ends_with_line=*/true);
-  return ReadBytes(std::min(unread_text_.find('\n', min_size), unread_text_.size()) + 1);
+  LineBlock block = decompressor_
+                        ? DecompressBlock(min_size, /*ends_with_line=*/true)
+                        : ReadBytes(std::min(unread_text_.find('\n', min_size), unread_text_.size()) + 1);
+  // With or without a byte order mark, the first ASCII character of UTF-16 text has a zero byte.
+  if (std::exchange(is_first_block_, false) && block.text.substr(0, 4).find('\0') != std::string_view::npos) {
+    throw Error(ErrorCode::kInvalid,
+                "{}: cannot read UTF-16 text, or other data that starts with zero bytes; save it as UTF-8",
+                file_->GetPath().string());
+  }
+  return block;
 }
 
 LineBlock LineReader::ReadBytes(size_t size) {

@@ -49,6 +49,7 @@ class LineReader {
   std::shared_ptr<const MappedFile> file_;
   std::string_view unread_text_;
   std::unique_ptr<std::istream> decompressor_;  // It is null for an uncompressed file.
+  bool is_first_block_ = true;
   uint64_t next_line_number_ = 1;
 };
 
