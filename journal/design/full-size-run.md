@@ -61,7 +61,7 @@ The median process was under 10% busy. In those minutes the median machine was a
 so running rounds ahead of the cutoff gains little. Locally, one-core nodes have a lag of 0.2 to 0.6 s. We did not isolate how much of the difference is the slowest host, and how much is a node's eightfold rows.
 
 **Trims delay the next round.** After a publication, the coordinator ran 10 to 40 transactions of about 27 KB, one after the other, before it started a round. That took up to 14 s, which the status reports as waiting for the nodes to apply the commit.
-They are probably the rewrites of the rounds' rows that a nearly full disk asks for (`RetentionPolicy::DeleteOldRounds`). Release 0.6.0 does not interrupt them for a due round.
+They are probably the rewrites of the rounds' rows that a nearly full disk asks for (`RetentionPolicy::DeleteOldRounds`). Release 0.6.0 does not interrupt them for a due round; they [now run beside it](due-rounds-first.md).
 
 **Hundreds of nodes can overload etcd.** Once, while 55% of the coordinator's machine was stolen, all three members were saturated for 8 s, and their logs show slow reads of the head. A node reads it both to confirm lookups and to prepare an election
 when a heartbeat is late. The coordinator's own transaction timed out behind those reads, its lease ended, and all lookups waited up to 8.7 s. It kept its term. This is not fixed: the reads are limited to about 1,700 per second in all, which two cores behind a tunnel apparently cannot serve.

@@ -81,17 +81,15 @@ Task<> PartitionMover::StartEpoch(const StepResult& configuration) {
   if (previous_move && move_epoch_ + 1 == topology->GetEpoch()) move_->ResumeMove(*previous_move);
   move_epoch_ = topology->GetEpoch();
   stale_nodes_ = ListStaleNodes(configuration);
-  last_step_end_time_ = term_.GetTime();
 }
 
 // With one page between two rounds, a move under load would last as long as a round per page.
-Task<> PartitionMover::RunStep() {
+Task<> PartitionMover::RunStep(Duration round_duration) {
   constexpr int kRoundTimePerPageTime = 4;
-  const Duration end_time = term_.GetTime() + (term_.GetTime() - last_step_end_time_) / kRoundTimePerPageTime;
+  const Duration end_time = term_.GetTime() + round_duration / kRoundTimePerPageTime;
   do {
     co_await DropOrMovePage();
   } while (HasWork() && term_.GetTime() < end_time);
-  last_step_end_time_ = term_.GetTime();
 }
 
 Task<> PartitionMover::DropOrMovePage() {

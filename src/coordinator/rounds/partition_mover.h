@@ -22,9 +22,9 @@ class PartitionMover {
   bool HasWork() const { return !stale_nodes_.empty() || !IsMoveComplete() || standbys_.HasWork(); }
   StandbyFiller& GetStandbys() { return standbys_; }
   const StandbyFiller& GetStandbys() const { return standbys_; }
-  // Runs at least one page, and continues for a quarter of the time since the previous call or the start of
-  // the epoch. No round may run meanwhile.
-  Task<> RunStep();
+  // Runs at least one page, and continues for a quarter of `round_duration`, which is that of the round just
+  // before this call, if any. No round may run meanwhile.
+  Task<> RunStep(Duration round_duration);
 
  private:
   bool IsMoveCurrent() const { return move_ && move_epoch_ == state_.topology->GetEpoch(); }
@@ -44,7 +44,6 @@ class PartitionMover {
   std::optional<PartitionTransfer> move_;  // It is empty after a failed page.
   uint64_t move_epoch_ = 0;
   Duration move_start_time_{};
-  Duration last_step_end_time_{};
 };
 
 }  // namespace snapknn::coordinator

@@ -1,5 +1,6 @@
 #include "coordinator/rounds/round_driver.h"
 
+#include "base/probe.h"
 #include "coordinator/state/change_log.h"
 #include "engine/shard/size_estimates.h"
 #include "segments/copy_rule.h"
@@ -31,6 +32,7 @@ Task<> RoundDriver::DriveRounds() {
     if (sequencer_.GetBacklog().entry_count == 0) backlog_start_time_ = term_.GetTime();
     const RoundStart round_start = ScheduleRound(can_store);
     const bool runs_round = round_start.time == Duration::min();
+    const Duration round_start_time = term_.GetTime();
     if (runs_round) co_await RunRound();
     const bool trims = runs_round || IsTrimDue();
     if (trims) co_await TrimMetadata();
@@ -38,10 +40,10 @@ Task<> RoundDriver::DriveRounds() {
       last_decision_time_ = term_.GetTime();
       co_return;
     }
-    // Pages delay the next round, and at least one page runs between two rounds.
+    // No round can run beside a page. At least one page runs between two rounds, so that a move ends.
     PartitionMover& mover = recovery_.GetPartitionMover();
     const bool moves_page = mover.HasWork() && !(can_store && is_catching_up());
-    if (moves_page) co_await mover.RunStep();
+    if (moves_page) co_await mover.RunStep(term_.GetTime() - round_start_time);
     if (trims || moves_page) continue;
     phases_.SetPhase(round_start.phase, round_start.wait_reason);
     co_await term_.GetChangeSignal().Wait(std::min<Duration>(round_start.time - term_.GetTime(), 1s));
@@ -68,6 +70,9 @@ RoundDriver::RoundStart RoundDriver::ScheduleRound(bool can_store) {
   const Duration time = awaits_plan ? Duration::max() : GetRoundDueTime();
   if (time > term_.GetTime())
     return replanner_.IsBusy() ? RoundStart{time, Phase::kReplan, "the planner"} : RoundStart{time};
+  // A pass of compactions would end the exports, although the trim may free enough.
+  if (is_trim_running_ && !space_gate_.HasRoom())
+    return {Duration::max(), Phase::kRebuild, "the deletion of obsolete segments before the next round"};
   if (can_store && !space_gate_.TryAdmitRound())
     return {Duration::max(), Phase::kRebuild, "compactions to free disk space for the next round"};
   return {Duration::min()};
@@ -145,19 +150,37 @@ bool RoundDriver::IsTrimDue() const {
   return IsGcDue() || term_.GetTime() - last_trim_time_ >= GetGcInterval();
 }
 
+void RoundDriver::DeleteObsoleteRows(Transaction& transaction) {
+  is_trim_complete_ = retention_.TrimDeltas(transaction);
+  ChangeLog(state_).TrimChanges(transaction);
+}
+
+// The GC generation advances only here, because two advances during a round would close that of its deltas.
 Task<> RoundDriver::TrimMetadata() {
-  for (bool is_complete = false; !is_complete;) {
-    co_await term_.CommitTransaction([&](Transaction& transaction) {
-      if (round_sample_)
-        cost_estimator_.RecordRound(*std::exchange(round_sample_, std::nullopt), transaction.head);
-      is_complete = retention_.TrimDeltas(transaction);
-      ChangeLog(state_).TrimChanges(transaction);
-      if (!IsGcDue()) return;
-      transaction.head.set_gc_generation(transaction.head.gc_generation() + 1);
-      last_gc_time_ = term_.GetTime();
-    });
-  }
+  co_await term_.CommitTransaction([&](Transaction& transaction) {
+    if (round_sample_)
+      cost_estimator_.RecordRound(*std::exchange(round_sample_, std::nullopt), transaction.head);
+    DeleteObsoleteRows(transaction);
+    if (!IsGcDue()) return;
+    transaction.head.set_gc_generation(transaction.head.gc_generation() + 1);
+    last_gc_time_ = term_.GetTime();
+  });
   last_trim_time_ = term_.GetTime();
+  if (!is_trim_complete_ && !std::exchange(is_trim_running_, true))
+    spawn_work_([this] { return FinishTrim(); });
+}
+
+// After a failure, the next call of TrimMetadata continues.
+Task<> RoundDriver::FinishTrim() {
+  CountProbe("trim_beside_rounds");
+  while (!is_trim_complete_) {
+    std::vector<BackgroundWork::Output> outputs(1);
+    outputs[0].replaces_segments = true;
+    outputs[0].put_row = std::bind_front(&RoundDriver::DeleteObsoleteRows, this);
+    if (co_await CatchError(background_.CommitOutputs(std::move(outputs)))) break;
+  }
+  is_trim_running_ = false;
+  term_.GetChangeSignal().NotifyAll();
 }
 
 }  // namespace snapknn::coordinator

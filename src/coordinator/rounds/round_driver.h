@@ -56,7 +56,10 @@ class RoundDriver {
   Duration GetGcInterval() const;
   bool IsGcDue() const;
   bool IsTrimDue() const;
+  void DeleteObsoleteRows(Transaction& transaction);
+  // Commits one transaction. If obsolete rows remain, FinishTrim deletes them beside the next rounds.
   Task<> TrimMetadata();
+  Task<> FinishTrim();
 
   Term& term_;
   const ClusterState& state_;
@@ -82,6 +85,8 @@ class RoundDriver {
   Duration last_gc_time_ =
       term_.GetTime() - std::max<Duration>(GetGcInterval() - term_.GetConfig().failure_timeout, 0s);
   Duration last_trim_time_ = last_gc_time_;
+  bool is_trim_complete_ = true;  // The last call of DeleteObsoleteRows left no obsolete row.
+  bool is_trim_running_ = false;  // FinishTrim has not returned.
   ChangeRecordBudget change_record_budget_{state_, capacity_, term_.GetTuning().change_record_memory_bytes};
   CostEstimator cost_estimator_;
   std::optional<RoundSample> round_sample_;  // Of the last round, until TrimMetadata stores it.

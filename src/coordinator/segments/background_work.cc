@@ -35,9 +35,10 @@ Task<> BackgroundWork::CommitOutputs(std::vector<Output> outputs) {
   size_t dropped_count = 0;
   for (auto output = outputs.begin(); output != outputs.end();) {
     const auto can_commit = [&] { return !output->replaces_segments || IsEpochLoaded(); };
-    co_await term_.GetChangeSignal().WaitUntil([&] { return can_commit() || stop.stop_requested(); });
+    co_await term_.GetChangeSignal().WaitUntil(
+        [&] { return !is_committing_ && (can_commit() || stop.stop_requested()); });
     if (!can_commit()) throw Error(ErrorCode::kTryAgain, "the epoch has failed");
-    co_await term_.CommitTransaction([&](Transaction& transaction) {
+    const auto add_outputs = [&](Transaction& transaction) {
       for (; output != outputs.end() && can_commit() && !transaction.IsFull(); ++output) {
         if (!std::ranges::all_of(output->segments, std::bind_front(&BackgroundWork::HasAllCopies, this))) {
           CountProbe("output_without_copies_dropped");
@@ -47,7 +48,12 @@ Task<> BackgroundWork::CommitOutputs(std::vector<Output> outputs) {
         for (const pb::StoredSegment& stored : output->segments) transaction.AdoptSegment(stored);
         output->put_row(transaction);
       }
-    });
+    };
+    is_committing_ = true;
+    const std::optional<Error> error = co_await CatchError(term_.CommitTransaction(add_outputs));
+    is_committing_ = false;
+    term_.GetChangeSignal().NotifyAll();
+    if (error) throw Error(*error);
   }
   if (dropped_count > 0)
     throw Error(ErrorCode::kTryAgain, "a node with new segments of {} shards has left", dropped_count);

@@ -37,6 +37,9 @@ class BackgroundWork {
   Term& term_;
   const ClusterState& state_;
   std::stop_source stop_;
+  // The session runs transactions in the order of their arrival. With one of these queued at a time, a write,
+  // a cutoff or a round waits for at most one.
+  bool is_committing_ = false;
   std::shared_ptr<const rpc::Topology> loaded_topology_;
 };
 
