@@ -51,6 +51,19 @@ and the images took 6.2 s. 0.6.0 was not run on that data.
 
 The goal of 0.12 µs per row is missed. Clearing new pages takes more than half of even the faster load on this virtual machine, and three quarters of those pages hold vectors.
 
+## Images near the disk capacity
+
+Images are outside the admission, so a cluster that an earlier release admitted stays writable. Three things were wrong near the capacity.
+
+| Fault | Change |
+|---|---|
+| Only a segment made the images yield at once. The scratch file relied on a periodic check, which needs the state lock and so cannot run while a step spills. A round could fail for space that images held | Each extension of the scratch file releases them like a segment (`ImageDirectoryTest`). The spilling thread waits for that removal |
+| No standby image started above a fill of 0.65. By arithmetic, 32 nodes of 4 GiB at their capacity have a fill of 0.64 with an eighth of obsolete rows, and 0.74 with the standby images | They start up to 0.75, and are deleted above 0.8. Beyond that, a node could not allocate its reserve |
+| The status showed nothing before the images were gone | `image_capacity_used` reaches 1 when the fullest disk has no room for them, and `image_bytes` has their size |
+
+Mostly items, or much memory and many nodes, give a higher fill at the capacity. Such clusters lose their standby images below a `disk_capacity_used` of 1, and then rebuild a lost node's partitions.
+Reserving the images would cost 3.2 KB per user, and make a cluster above 90% of its capacity refuse writes after an upgrade.
+
 ## What went wrong
 
 - The first version logged a round in a job before each of the two steps. With slow jobs, the simulation paced a steady load. The log now runs beside the steps.
@@ -58,3 +71,5 @@ The goal of 0.12 µs per row is missed. Clearing new pages takes more than half 
 - A standby image kept a partition after it had moved. A node that returns takes partitions from all others, so its second loss made each standby owner read 3 or 4 bases for the rows of one.
   A moved partition is now sent again, once the moves have ended.
 - The sampled queries of an index are users' vectors, and unused columns keep the codes of removed balls. Neither is saved.
+- A bulk change ended with the first window of 3 s without a round. In a load of the full size, rounds were 5 to 9 s apart, and each node wrote its own image 28 times in the first 65%: 11.6 GB for 1 GB of rows.
+  It now ends after three times the recent pause between its rounds (`BulkLoadImageTest`).

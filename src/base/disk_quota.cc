@@ -50,6 +50,17 @@ void DiskQuota::ChargeBytes(std::atomic<uint64_t>& total_bytes, uint64_t byte_co
   total_bytes += byte_count;
 }
 
+void DiskQuota::ChargeScratch(uint64_t byte_count) {
+  const MutexLock lock(releaser_mutex_);
+  if (release_space_) release_space_(byte_count);
+  ChargeBytes(scratch_bytes_, byte_count);
+}
+
+void DiskQuota::SetScratchSpaceReleaser(std::function<void(uint64_t)> release_space) {
+  const MutexLock lock(releaser_mutex_);
+  release_space_ = std::move(release_space);
+}
+
 void DiskQuota::RefreshCapacity() {
   const MutexLock lock(mutex_);
   std::error_code error;

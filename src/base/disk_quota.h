@@ -32,8 +32,10 @@ class DiskQuota {
   void AddExistingFile(uint64_t byte_count) { file_bytes_ += byte_count; }
   void ReleaseFile(uint64_t byte_count) { file_bytes_ -= byte_count; }
   // The same for a part of the scratch file.
-  void ChargeScratch(uint64_t byte_count) { ChargeBytes(scratch_bytes_, byte_count); }
+  void ChargeScratch(uint64_t byte_count);
   void ReleaseScratch(uint64_t byte_count) { scratch_bytes_ -= byte_count; }
+  // See FileSystem.
+  void SetScratchSpaceReleaser(std::function<void(uint64_t)> release_space);
 
   // Measures the file system's free space, and resizes the reserve and the spare files. Call it about once
   // per second.
@@ -61,6 +63,9 @@ class DiskQuota {
   std::atomic<uint64_t> file_bytes_ = 0;
   std::atomic<uint64_t> scratch_bytes_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = limit_bytes_;
+
+  Mutex releaser_mutex_;  // It is locked before mutex_.
+  std::function<void(uint64_t)> release_space_ ABSL_GUARDED_BY(releaser_mutex_);
 
   Mutex mutex_;
   uint64_t reserve_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -56,6 +57,9 @@ class FileSystem {
 
   // Unlike the other methods, this one never blocks. The usage includes the node's scratch file.
   virtual DiskUsage GetDiskUsage() const { return {}; }
+  // `release_space` gets the size of each extension of the scratch file beforehand, on any thread, and may
+  // remove files. It may be null. The previous function has returned when this call does.
+  virtual void SetScratchSpaceReleaser(std::function<void(uint64_t)> /*release_space*/) {}
 
  protected:
   static void RequireFileSize(const std::string& name, uint64_t size, uint64_t offset);

@@ -34,6 +34,9 @@ class PosixFileSystem : public FileSystem {
   void RemoveFile(const std::string& name) override;
   std::vector<std::string> ListFiles() override;
   DiskUsage GetDiskUsage() const override { return quota_.GetUsage(); }
+  void SetScratchSpaceReleaser(std::function<void(uint64_t)> release_space) override {
+    quota_.SetScratchSpaceReleaser(std::move(release_space));
+  }
 
  private:
   class Writer;

@@ -47,6 +47,9 @@ class DataDirectory : public FileSystem {
   void RemoveFile(const std::string& name) override;
   std::vector<std::string> ListFiles() override { return files_.ListFiles(); }
   DiskUsage GetDiskUsage() const override { return files_.GetDiskUsage(); }
+  void SetScratchSpaceReleaser(std::function<void(uint64_t)> release_space) override {
+    files_.SetScratchSpaceReleaser(std::move(release_space));
+  }
 
  private:
   void RequireCluster() const;

@@ -64,6 +64,16 @@ class IndexImageTest : public ClusterFixture {
     return byte_count;
   }
 
+  void SetDiskFill(double fill) {
+    for (const size_t machine : cluster_->GetMachines()) {
+      simulation::Disk& disk = cluster_->GetDisk(machine);
+      disk.GetConditions().limit_bytes = 10'000'000;
+      disk.RemoveFile("other");
+      disk.WriteFile("other", std::string(fill * disk.GetConditions().limit_bytes, 'x'));
+    }
+    AdvanceTime(5s);
+  }
+
   // Item i has the vector (i). User i is moved next to it and searched again, and a new item enters its ball.
   void ExpectExactJoins() {
     PublishRows();
@@ -186,19 +196,28 @@ TEST_P(IndexImageTest, ReturningNodeDiscardsItsStaleImages) {
   ExpectExactJoins();
 }
 
+TEST_P(IndexImageTest, StandbyImagesAreBuiltWhileTheirCapacityIsNotUsedUp) {
+  // The coordinator ignores the usage of a node without a memory limit.
+  for (const size_t machine : cluster_->GetMachines())
+    cluster_->GetConditions(machine).memory_limit_bytes = 1'000'000'000;
+  SetDiskFill(0.81);
+  SetDiskFill(0.76);
+  EXPECT_GT(RequireStatus().image_capacity_used(), 1);
+  EXPECT_EQ(CountImageBytes(), 0);
+  SetDiskFill(0.74);
+  AdvanceTime(10s);
+  EXPECT_NEAR(RequireStatus().image_capacity_used(), 0.99, 0.01);
+  cluster_->KillProcess(GetPeer(0));
+  ASSERT_EQ(DescribeResult(TakeSnapshot(coordinator_)), "OK");
+  EXPECT_GT(CountNewProbes("image_promoted"), 0);
+  EXPECT_EQ(CountNewProbes("partition_rebuilt"), 0);
+}
+
 TEST_P(IndexImageTest, ImagesYieldToSegmentsAndReturnWithTheSpace) {
-  const auto set_fill = [&](double fill) {
-    for (const size_t machine : cluster_->GetMachines()) {
-      simulation::Disk& disk = cluster_->GetDisk(machine);
-      disk.GetConditions().limit_bytes = 10'000'000;
-      disk.WriteFile("other", std::string(fill * disk.GetConditions().limit_bytes, 'x'));
-    }
-    AdvanceTime(5s);
-  };
-  set_fill(0.76);
+  SetDiskFill(0.81);
   EXPECT_EQ(CountImageBytes(), 0);
   EXPECT_THAT(RequireStatus().problems(), testing::Contains(testing::HasSubstr("standby images")));
-  set_fill(0);
+  SetDiskFill(0);
   AdvanceTime(10s);
   WaitForImages();
   EXPECT_THAT(RequireStatus().problems(), testing::IsEmpty());
@@ -258,6 +277,30 @@ TEST_P(ImageErasureTest, ImagesThatCannotBeMergedAreDroppedInTimeDespiteRestarts
   EXPECT_GT(CountNewProbes("image_dropped_for_erasure"), 0);
 }
 
+class BulkLoadImageTest : public IndexImageTest {
+ protected:
+  BulkLoadImageTest() { scenario_.tuning.min_image_lifetime = 1h; }
+};
+
+TEST_P(BulkLoadImageTest, LoadWithLongRoundsWritesOwnImagesOnlyAtItsEnd) {
+  const auto load_items = [&](int round_count) {
+    for (int round = 0; round < round_count; ++round, AdvanceTime(8s)) {
+      pb::WriteRequest request;
+      for (int count = 0; count < 200; ++count) {
+        AppendValue(*request.mutable_item_ids(), ++last_id_);
+        AppendValue(*request.mutable_item_vectors(), static_cast<float>(last_id_));
+      }
+      ASSERT_EQ(DescribeResult(RunCall(SendWrite(coordinator_, request))), "OK");
+    }
+  };
+  load_items(3);
+  initial_counts_ = GetProbeCounts();
+  load_items(10);
+  EXPECT_EQ(CountNewProbes("own_image_written"), 0);
+  AdvanceTime(30s);
+  EXPECT_GE(CountNewProbes("own_image_written"), kNodeCount);
+}
+
 class PreviousReleaseImageTest : public IndexImageTest {
  protected:
   PreviousReleaseImageTest() { scenario_.starts_with_previous_release = true; }
@@ -267,6 +310,7 @@ TEST_P(PreviousReleaseImageTest, NoImageIsWrittenBeforeVersion8) { EXPECT_EQ(Cou
 
 INSTANTIATE_TEST_SUITE_P(Seeds, IndexImageTest, testing::Range(0, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, ImageErasureTest, testing::Range(0, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, BulkLoadImageTest, testing::Range(0, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, PreviousReleaseImageTest, testing::Range(0, 1));
 
 }  // namespace

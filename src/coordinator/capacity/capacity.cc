@@ -914,6 +914,23 @@ pb::RowCosts Capacity::ComputeRowCosts(Backlog backlog) const {
   return costs;
 }
 
+// A node's standby partitions together are about as large as its own.
+double Capacity::ComputeImageCapacityUsed() const {
+  if (!state_.topology->HasStandbyOwners() || resources_.row_holder_count < 2) return 0;
+  const pb::SnapshotRecord& totals = state_.head.totals();
+  const double image_bytes = static_cast<double>(totals.item_count() + totals.ball_copy_count()) *
+                             engine::EstimateImageRowBytes(config_) / resources_.row_holder_count;
+  double max_fill = 0;
+  for (const pb::NodeStatus& node : reports_) {
+    const rpc::NodeId id = state_.topology->FindNode(node.name());
+    if (id == rpc::kNoNode || node.disk_limit_bytes() == 0) continue;
+    if (const pb::Member& member = state_.topology->GetMember(id);
+        !member.is_draining() && !member.lacks_memory())
+      max_fill = std::max(max_fill, (node.disk_bytes() + image_bytes) / node.disk_limit_bytes());
+  }
+  return max_fill / engine::kMaxFillAfterStandbyImages;
+}
+
 void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& status) const {
   if (!EnsureUsage() || resources_.node_count == 0) return;
   const Demand memory = GetMemoryDemand(resources_, backlog);
@@ -922,6 +939,7 @@ void Capacity::DescribeHeadroom(const Backlog& backlog, pb::ClusterStatus& statu
   const Demand disk = GetDiskDemand(resources_, backlog);
   status.set_disk_headroom_bytes(static_cast<int64_t>(disk.available_bytes - disk.needed_bytes));
   status.set_disk_capacity_used(disk.needed_bytes / disk.available_bytes);
+  status.set_image_capacity_used(ComputeImageCapacityUsed());
   *status.mutable_row_costs() = ComputeRowCosts(backlog);
   const std::string shortage =
       last_shortage_.empty() ? DescribeShortage(resources_, backlog) : last_shortage_;

@@ -303,6 +303,7 @@ class Capacity {
   std::string DescribeShortage(const Resources& resources, const Backlog& backlog) const {
     return resources.node_count == 0 ? "" : DescribeShortage(resources, backlog, EstimateFutureLoad(backlog));
   }
+  double ComputeImageCapacityUsed() const;
   pb::RowCosts ComputeRowCosts(Backlog backlog) const;
   // Returns why a compaction that is due frees no space, or an empty string.
   std::string DescribeBlockedReclamation() const;

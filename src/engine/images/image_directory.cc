@@ -8,6 +8,12 @@
 
 namespace snapknn::engine {
 
+// The periodic check of the fill needs the state lock, so it cannot run while a step spills rows.
+ImageDirectory::ImageDirectory(Runtime& runtime, FileSystem& files)
+    : runtime_(runtime), files_(files), changed_(runtime) {
+  files_.SetScratchSpaceReleaser(std::bind_front(&ImageDirectory::ReleaseSpace, this));
+}
+
 bool ImageDirectory::HasRoom(uint64_t byte_count, double max_fill) const {
   const DiskUsage usage = files_.GetDiskUsage();
   return usage.limit_bytes == 0 || usage.used_bytes + byte_count <= max_fill * usage.limit_bytes;

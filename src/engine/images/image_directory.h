@@ -15,10 +15,14 @@ namespace snapknn::engine {
 class ImageDirectory {
  public:
   static constexpr std::string_view kFilePrefix = "image-";
-  // No image grows while more than this fraction of the disk's limit is used.
-  static constexpr double kMaxFill = 0.75;
+  // No image grows while more than this fraction of the disk's limit is used. Up to it, DiskQuota has room to
+  // allocate its reserve.
+  static constexpr double kMaxFill = 0.8;
 
-  ImageDirectory(Runtime& runtime, FileSystem& files) : runtime_(runtime), files_(files), changed_(runtime) {}
+  ImageDirectory(Runtime& runtime, FileSystem& files);
+  ImageDirectory(const ImageDirectory&) = delete;
+  ImageDirectory& operator=(const ImageDirectory&) = delete;
+  ~ImageDirectory() { files_.SetScratchSpaceReleaser(nullptr); }
 
   // These four methods never wait for the disk.
   uint64_t GetImageBytes() const { return image_bytes_; }
@@ -33,7 +37,8 @@ class ImageDirectory {
     return files_.ReadFile(name, offset, size);
   }
   void AppendToFile(const std::string& name, uint64_t offset, std::string_view bytes, bool syncs);
-  // Removes all images if the disk would otherwise be nearly full after another file of `byte_count`. Blocks.
+  // Removes all images if the disk would otherwise be nearly full with `byte_count` more of a segment or of
+  // the scratch file. Blocks.
   void ReleaseSpace(uint64_t byte_count);
 
   // The queued operations run in order, from the next StartQueue on. A failed removal is repeated.

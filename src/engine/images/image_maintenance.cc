@@ -3,15 +3,15 @@
 
 #include "base/probe.h"
 #include "engine/images/image_manager.h"
+#include "engine/shard/size_estimates.h"
 #include "partition/planner.h"
 
 namespace snapknn::engine {
 namespace {
 
-// These fills of the disk are below ImageDirectory::kMaxFill, and give standby images priority. The gaps
-// between the starts and the ends keep an image from being dropped and built in turns.
+// These fills of the disk are below kMaxFillAfterStandbyImages, which gives standby images priority. The gap
+// between them keeps an image from being dropped and built in turns.
 constexpr double kMaxFillAfterOwnImage = 0.6;
-constexpr double kMaxFillAfterStandbyImages = 0.65;
 constexpr double kMaxFillWithOwnImages = 0.7;
 // The rounds get this long to catch up after a restoration, and their rate is measured over this time.
 constexpr Duration kSettlingTime = 3s;
@@ -61,12 +61,7 @@ Task<> ImageManager::RunChecks() {
   for (;; co_await SleepFor(runtime_, interval)) {
     co_await dependencies_.state_lock.RunExclusively(StateLock::Priority::kBackground, [this]() -> Task<> {
       UpdateClocks();
-      if (const Duration window = context_.time - window_start_time_; window >= kSettlingTime) {
-        is_bulk_change_ =
-            changed_row_count_ * (1.0 * tuning_.min_image_lifetime / window) > CountMemberRows();
-        changed_row_count_ = 0;
-        window_start_time_ = context_.time;
-      }
+      if (context_.time - window_start_time_ >= kSettlingTime) DetectBulkChange();
       DropUnusableImages();
       UpdateReport();
       needs_rewrite_ = ChooseRewrite().has_value() || FindUnmergedRegion() != nullptr;
@@ -75,6 +70,26 @@ Task<> ImageManager::RunChecks() {
     });
     context_.directory.StartQueue();
   }
+}
+
+// The rounds of a large load are longer than a window. So a bulk change ends only after a pause that is
+// several times as long as the recent ones between its rounds.
+void ImageManager::DetectBulkChange() {
+  constexpr int kTimeoutPerPause = 3;
+  constexpr Duration kMaxPause = 1min;
+  const auto has_bulk_rate_since = [&](Duration start_time) {
+    return changed_row_count_ * (1.0 * tuning_.min_image_lifetime / (context_.time - start_time)) >
+           CountMemberRows();
+  };
+  if (has_bulk_rate_since(window_start_time_)) {
+    const Duration pause = window_start_time_ - last_bulk_time_.value_or(window_start_time_);
+    const bool continues = last_bulk_time_ && pause <= kMaxPause && has_bulk_rate_since(*last_bulk_time_);
+    bulk_timeout_ = continues ? std::max(kTimeoutPerPause * pause, bulk_timeout_ * 3 / 4) : 0s;
+    last_bulk_time_ = context_.time;
+  }
+  is_bulk_change_ = last_bulk_time_ && context_.time - *last_bulk_time_ <= bulk_timeout_;
+  changed_row_count_ = 0;
+  window_start_time_ = context_.time;
 }
 
 bool ImageManager::IsOutdatedFor(const PartitionImage& image, Duration duration) const {
@@ -132,10 +147,8 @@ uint64_t ImageManager::CountMemberRows() const {
   return row_count;
 }
 
-// A row has its vector, its codes, and about this much of IDs, boxes and bounds.
 uint64_t ImageManager::EstimateImageBytes(uint64_t row_count) const {
-  constexpr uint64_t kBytesBesideComponents = 40;
-  return row_count * ((sizeof(float) + 1) * config_.space.dimension + kBytesBesideComponents);
+  return row_count * EstimateImageRowBytes(config_);
 }
 
 // A node's standby partitions together are about as large as its own.

@@ -83,6 +83,8 @@ class ImageManager {
   // These methods are in image_maintenance.cc.
   Task<> OpenImages();
   Task<> RunChecks();
+  // Ends the window of changed_row_count_.
+  void DetectBulkChange();
   void DropUnusableImages();
   void UpdateReport();
   uint64_t CountMemberRows() const;
@@ -134,6 +136,8 @@ class ImageManager {
   uint64_t changed_row_count_ = 0;
   Duration window_start_time_{};
   bool is_bulk_change_ = false;
+  std::optional<Duration> last_bulk_time_;  // The end of the last window with the rate of a bulk change.
+  Duration bulk_timeout_{};
   Duration retry_time_{};
   Duration retry_delay_{};
   Duration restore_time_ = Duration::min();

@@ -80,4 +80,10 @@ double EstimatePartitionBytes(const ClusterConfig& config, const pb::Head& head,
   return row_count * (GetVectorBytes(config) + sizeof(uint64_t));
 }
 
+// A row has its vector, its codes, and about this much of IDs, boxes and bounds.
+uint64_t EstimateImageRowBytes(const ClusterConfig& config) {
+  constexpr uint64_t kBytesBesideComponents = 40;
+  return (sizeof(float) + 1) * config.space.dimension + kBytesBesideComponents;
+}
+
 }  // namespace snapknn::engine

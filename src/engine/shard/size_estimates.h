@@ -39,4 +39,9 @@ ListGrowth ComputeMaxListGrowth(const ClusterConfig& config, const ListBudgets& 
 // Estimates the bytes that build every partition, if each ball crosses all `region_count` regions.
 double EstimatePartitionBytes(const ClusterConfig& config, const pb::Head& head, uint32_t region_count);
 
+// A node starts a standby image only if at most this fraction of its disk limit is used with it.
+constexpr double kMaxFillAfterStandbyImages = 0.75;
+// Estimates the size of an item or of a ball in an index image.
+uint64_t EstimateImageRowBytes(const ClusterConfig& config);
+
 }  // namespace snapknn::engine

@@ -128,6 +128,8 @@ void AddCapacityMetrics(MetricList& list, const pb::ClusterStatus& status) {
   list.AddValues("capacity_used_ratio", "Share of the capacity at which writes that add data get BUSY",
                  "resource",
                  Values{{"memory", status.memory_capacity_used()}, {"disk", status.disk_capacity_used()}});
+  list.AddValue("image_capacity_used_ratio", "Share of the disk space at which standby images are omitted",
+                status.image_capacity_used());
   Values headroom;
   if (status.has_memory_headroom_bytes()) headroom["memory"] = status.memory_headroom_bytes();
   if (status.has_disk_headroom_bytes()) headroom["disk"] = status.disk_headroom_bytes();
@@ -161,6 +163,7 @@ void AddMemberMetrics(MetricList& list, const pb::NodeStatus& node) {
   list.AddValue("required_memory_bytes", "Its memory that cannot be spilled", node.required_memory_bytes());
   list.AddValue("disk_bytes", "The size of this node's files", node.disk_bytes());
   list.AddValue("spilled_bytes", "The part of them that holds spilled rows", node.spilled_bytes());
+  list.AddValue("image_bytes", "The size of this node's index images", node.image_bytes());
   list.AddValue("moved_bytes_total", "Loaded shards, sent partitions and repaired segments",
                 node.moved_bytes(), MetricType::Counter);
   list.AddValues("version_info", "Always 1, with the release of this node's binary", "version",
