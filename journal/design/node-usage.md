@@ -18,6 +18,21 @@ The prediction assumes equal shares. A prediction per node from the plan would a
 Segments stay a sum over all disks, because a writer takes any disk with room.
 
 From cluster version 8, the shards' backups also hold the items, which adds 40 bytes of required memory and one spillable vector per item. By arithmetic, that raises the disk capacity of a user with its items from 27.8 to 29.8 KB.
-The finalization evaluates the same model with those terms, and is refused if the cluster would be full. Index images have no term, since a node deletes them when it needs their space.
+The finalization evaluates the same model with those terms, and is refused if the cluster would be full. Index images have [their own gauge](index-images.md#images-near-the-disk-capacity), since a node deletes them when it needs their space.
 
-One fault of unequal nodes is a matter of placement, which no estimate fixes: a [member that keeps `lacks_memory`](../fixes/memory/member-keeps-lacking-memory.md).
+A [member with `lacks_memory`](../fixes/memory/member-keeps-lacking-memory.md) uses the same prediction, with the table entries of the removed rows that it would load.
+
+## The cost of the backups' items
+
+The targets are 28 KB per user and 12% of required memory. The first is missed by 1.8 KB. These savings are arithmetic, and none was built.
+
+| Option | Saves | Why not |
+|---|---|---|
+| A backup reads its items' vectors from the segments once it is promoted | 1.7 KB | That load is what standbys remove from a recovery, and a survivor needs the space then. Reading them in place needs local copies of the shard's segments, which conflicts with the balance of the disks |
+| A backup drops its items if its disk is short, as it does images | 1.7 KB | The same load returns at the largest admitted size, for which the recovery target is set |
+| Count 256 instead of 273 bytes for a spilled item, whose header stays in memory | 0.2 KB | It is the only margin for the gaps of the scratch file, and does not reach the target |
+| A compaction step of a 32nd | 0.5 KB from 64 nodes on | A step needs the shards of two nodes, so it gains nothing at 32 |
+| Share the room of a compaction with the scratch file's peak | 1.0 KB | Compactions could then no longer run beside the rounds |
+
+A standby item needs its ID, its expire time and a table entry, which the model counts as 40 bytes. That is 11.5% of a user with its items, and 22% of an item alone.
+Building the table only at a promotion would save the entry, but a standby needs it to apply each removal.

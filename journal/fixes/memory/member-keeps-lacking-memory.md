@@ -1,4 +1,4 @@
-# A small member gets no shards after the data has shrunk (open)
+# A small member gets no shards after the data has shrunk
 
 **Found by** a model tester of the operator's tools.
 
@@ -17,6 +17,16 @@ A second model tester then stopped all inserts with it, on two nodes of 2 GB and
 
 That is worse than the bug, so both changes were reverted. A better estimate would not fix the third case.
 
-**Workaround.** Restart the member with the limit of the others. `snapknn replan` can clear the mark too, but uses the same estimate.
+**Fix.** An epoch starts only if the shards lack backups, because at most one member holds shards, and a marked member has room for twice its share (`CanMarkedMemberHoldBackups`). No placement copies the old mark.
 
-**Test.** `tests/known_issues/test_small_member_after_removals.py` is an expected failure.
+| Case | Now |
+|---|---|
+| Deleted users | The marks count the table entries of the largest snapshot since the oldest checkpoint, so the member waits for new checkpoints |
+| Many shards | The [one prediction](../../design/node-usage.md) has them |
+| Removed and loaded again | With two large nodes, no epoch starts. With one, the backups take priority |
+
+A first design asked whether twice the rows would leave fewer marks. For some limits, more rows leave fewer marks, so epochs would have followed each other for ever.
+
+**Cost.** A member that has taken the backups limits the memory capacity, as it would after a restart at that size. Beside two larger nodes, a marked member gets shards only with an epoch that has another cause.
+
+**Tests.** `tests/regression/test_small_member_after_removals.py`, and `PlacementTest.MarkedMemberGetsShardsOnlyForMissingBackupsAndInOneEpoch`.

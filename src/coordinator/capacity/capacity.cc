@@ -14,6 +14,7 @@
 #include "coordinator/capacity/label_model.h"
 #include "coordinator/models/disk_sizes.h"
 #include "coordinator/placement/partition_owners.h"
+#include "coordinator/state/shard_history.h"
 #include "engine/shard/neighbor_list.h"
 #include "partition/planner.h"
 #include "protocol/release.h"
@@ -690,6 +691,28 @@ ClusterLoad Capacity::EstimateFutureLoad(const Backlog& backlog) const {
       EstimateFutureBytes(backlog),
       EstimateShardOverheadBytes(state_.topology->GetShardCount(), totals.user_count() + backlog.user_count),
       static_cast<double>(totals.hot_item_count()) * partition::GetIndexRowBytes(config_.space)};
+}
+
+ClusterLoad Capacity::EstimateEnteringLoad() const {
+  uint64_t first_round = UINT64_MAX;
+  for (uint32_t shard = 0; shard < state_.topology->GetShardCount(); ++shard) {
+    if (const auto delta = ShardHistory(state_, shard).FindOldestDelta(state_.head.retained_round()))
+      first_round = std::min(first_round, delta->round);
+  }
+  const pb::SnapshotRecord& totals = state_.head.totals();
+  uint64_t item_count = totals.item_count();
+  uint64_t user_count = totals.user_count();
+  const auto& snapshots = state_.snapshots.rows;
+  for (auto row = std::make_reverse_iterator(snapshots.upper_bound(state_.head.published_snapshot()));
+       row != snapshots.rend(); ++row) {
+    item_count = std::max(item_count, row->second.record().item_count());
+    user_count = std::max(user_count, row->second.record().user_count());
+    if (row->second.round().number() < first_round) break;
+  }
+  ClusterLoad load = EstimateFutureLoad({});
+  load.unused_entry_bytes =
+      EstimateUnusedEntryBytes(item_count - totals.item_count(), user_count - totals.user_count());
+  return load;
 }
 
 double Capacity::SumOverheadBytes(const Resources& resources, const ClusterLoad& load) const {

@@ -77,6 +77,9 @@ class Capacity {
     return EstimateFutureBytes(backlog, EstimateBallCopies(), GetHeldBudgets(backlog));
   }
   ClusterLoad EstimateFutureLoad(const Backlog& backlog) const;
+  // The same for nodes that have yet to load their shards, from checkpoints that may hold removed rows. The
+  // time follows the number of shards and of snapshots since those checkpoints.
+  ClusterLoad EstimateEnteringLoad() const;
   // Returns what one copy of the segments gains once the lists of `rows` are searched and at their budget.
   double EstimateListGrowth(const RowBytes& rows) const;
   // Returns the budgets of the round that starts now. Larger ones than the smallest take a part of the disk

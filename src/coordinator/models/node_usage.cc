@@ -16,7 +16,8 @@ NodeUsage PredictNodeUsage(const ClusterLoad& load, double holder_count, double 
   steady_rows.spillable_growth = 0;
   return {.row_bytes = load.rows.required_memory / holder_count,
           .overhead_bytes = std::max(0.0, shard_bytes - kShardOverheadFraction * memory_limit_bytes) +
-                            std::max(0.0, load.hot_item_bytes - kOverheadFraction * memory_limit_bytes),
+                            std::max(0.0, load.hot_item_bytes + load.unused_entry_bytes / holder_count -
+                                              kOverheadFraction * memory_limit_bytes),
           .scratch_bytes = EstimatePeakScratchBytes(steady_rows, usable_bytes) / holder_count,
           .peak_scratch_bytes = EstimatePeakScratchBytes(load.rows, usable_bytes) / holder_count};
 }

@@ -14,8 +14,9 @@ constexpr double kOverheadFraction = 0.1;
 
 struct ClusterLoad {
   RowBytes rows;
-  double shard_bytes = 0;     // EstimateShardOverheadBytes of all shards.
-  double hot_item_bytes = 0;  // Every node indexes all hot items.
+  double shard_bytes = 0;         // EstimateShardOverheadBytes of all shards.
+  double hot_item_bytes = 0;      // Every node indexes all hot items.
+  double unused_entry_bytes = 0;  // The table entries of the removed rows that a load of all shards replays.
 };
 
 struct NodeUsage {
@@ -23,7 +24,7 @@ struct NodeUsage {
   double GetMemoryBytes() const { return row_bytes + overhead_bytes; }
 
   double row_bytes;
-  double overhead_bytes;      // The part of the shards and hot items that exceeds kOverheadFraction.
+  double overhead_bytes;      // The part of the shards, hot items and unused entries above kOverheadFraction.
   double scratch_bytes;       // The scratch file between rounds.
   double peak_scratch_bytes;  // The same in the largest round.
 };

@@ -84,6 +84,10 @@ double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count) {
   return shard_count * (kEmptyShardBytes + kBytesPerDoubling * std::log2(1 + users_per_shard));
 }
 
+double EstimateUnusedEntryBytes(uint64_t item_count, uint64_t user_count) {
+  return 2 * item_count * kShardRowBytes + user_count * kUserBytes;
+}
+
 double EstimateEntryMemoryBytes(double entry_count) {
   constexpr double kReverseEntryBytes = 6;
   return entry_count * kReverseEntryBytes;

@@ -47,6 +47,8 @@ RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count);
 // Returns the required memory of one copy of each of `shard_count` shards, apart from their rows.
 double EstimateShardOverheadBytes(uint32_t shard_count, uint64_t user_count);
 
+// Returns the required memory of the table entries that removed rows leave on their primaries and backups.
+double EstimateUnusedEntryBytes(uint64_t item_count, uint64_t user_count);
 // Returns the required memory of `entry_count` list entries.
 double EstimateEntryMemoryBytes(double entry_count);
 // Returns the positive ListPolicy::extra_entry_budget for which `headroom_bytes` of required memory suffice.

@@ -207,6 +207,8 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
     const bool is_draining = member.is_draining();
     member = process;
     member.set_is_draining(is_draining);
+    // A new coordinator has copied `process` from the previous placement.
+    member.clear_lacks_memory();
     member.set_last_incarnation(process.incarnation());
   }
   const auto member_count =
@@ -250,6 +252,20 @@ void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& pla
   }
   for (const int node : std::span(nodes).first(best_count))
     placement.mutable_members(node)->set_lacks_memory(true);
+}
+
+// A small holder limits the memory capacity, which only the backups justify.
+bool CanMarkedMemberHoldBackups(const pb::Placement& placement,
+                                absl::FunctionRef<ClusterLoad()> estimate_load) {
+  uint64_t limit_bytes = 0;
+  for (const pb::Member& member : placement.members()) {
+    if (member.lacks_memory() && !member.is_draining() && !member.is_evacuating())
+      limit_bytes = std::max(limit_bytes, member.memory_limit_bytes());
+  }
+  if (limit_bytes == 0 || std::ranges::count_if(placement.members(), IsEligible) > 1) return false;
+  const size_t holder_count = std::min<size_t>(2, CountSurvivingMembers(placement));
+  return 2 * PredictNodeUsage(estimate_load(), holder_count, limit_bytes).GetMemoryBytes() <
+         ComputeRowMemoryLimit(limit_bytes);
 }
 
 void AssignShards(pb::Placement& placement, bool separates_all_copies) {

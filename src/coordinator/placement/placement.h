@@ -1,6 +1,8 @@
 // Decides which nodes are live and which of them hold each shard.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 
 #include "coordinator/models/node_usage.h"
@@ -27,6 +29,12 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
 // `load` exceeds their memory, and the other nodes hold more without them. Call it after SetLiveMembers.
 void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& placement,
                                const ClusterLoad& load);
+
+// Returns whether at most one member holds shards, and another that has `lacks_memory` has room for twice its
+// share of the result of `estimate_load`. MarkMembersThatLackMemory then leaves at least two without the
+// mark.
+bool CanMarkedMemberHoldBackups(const pb::Placement& placement,
+                                absl::FunctionRef<ClusterLoad()> estimate_load);
 
 // Gives every shard a live primary and a live backup, and evens out the nodes' loads. The two are in distinct
 // failure domains, unless one has most nodes and `separates_all_copies` is false. It assumes that copies cost

@@ -63,6 +63,34 @@ TEST(PlacementTest, NewProcessGetsNoShardsIfTheOthersHoldMoreWithoutIt) {
   EXPECT_GT(count_shards(900'000'000, 5e9, true), 0);
 }
 
+// An epoch that left the marks unchanged would be followed by another one for ever.
+TEST(PlacementTest, MarkedMemberGetsShardsOnlyForMissingBackupsAndInOneEpoch) {
+  const auto clears_mark = [](std::vector<uint64_t> megabytes, const ClusterLoad& load) {
+    std::vector<pb::Member> members = CreateMembers(3, 3);
+    for (size_t index = 0; index < 3; ++index)
+      members[index].set_memory_limit_bytes(megabytes[index] * 1'000'000);
+    pb::Placement previous = CreatePlacement({.node_count = 3});
+    SetLiveMembers(previous, members);
+    MarkMembersThatLackMemory({}, previous, {.rows = {.required_memory = 500e6}});
+    EXPECT_TRUE(previous.members(0).lacks_memory());
+    if (!CanMarkedMemberHoldBackups(previous, [&] { return load; })) return false;
+    // These are the processes that a new coordinator knows.
+    members.assign(previous.members().begin(), previous.members().end());
+    pb::Placement placement = previous;
+    SetLiveMembers(placement, members);
+    MarkMembersThatLackMemory(previous, placement, load);
+    EXPECT_LE(std::ranges::count_if(placement.members(), &pb::Member::lacks_memory), 1);
+    return true;
+  };
+  EXPECT_TRUE(clears_mark({100, 100, 1000}, {.rows = {.required_memory = 30e6}}));
+  EXPECT_TRUE(clears_mark({100, 400, 1000}, {.rows = {.required_memory = 200e6}}));
+  EXPECT_FALSE(clears_mark({100, 400, 1000}, {.rows = {.required_memory = 500e6}}));
+  EXPECT_FALSE(clears_mark({100, 100, 1000}, {.rows = {.required_memory = 40e6}}));
+  EXPECT_FALSE(clears_mark({100, 100, 1000}, {.unused_entry_bytes = 100e6}));
+  EXPECT_FALSE(clears_mark({100, 100, 1000}, {.shard_bytes = 50e6}));
+  EXPECT_FALSE(clears_mark({100, 1000, 1000}, {}));
+}
+
 // Returns the largest count of hash slots of which a node is the primary, relative to the mean.
 double ComputeSlotImbalance(const pb::Placement& placement) {
   const ShardMap shard_map(ShardHash::kCrc16, placement.primaries_size());

@@ -158,6 +158,10 @@ bool EpochStarter::IsPlacementOutdated() {
       shard_moves_.IsSwitchDue(*state_.topology, term_.GetTime(), membership_.GetHeartbeatInterval())) {
     return true;
   }
+  if (CanMarkedMemberHoldBackups(state_.topology->GetPlacement(),
+                                 [this] { return capacity_.EstimateEnteringLoad(); })) {
+    return true;
+  }
   return evacuations_.IsPlacementOutdated() || !ListRetirableNodes().empty() ||
          domains_.IsPlacementOutdated(term_.GetTime());
 }
@@ -256,7 +260,7 @@ void EpochStarter::BuildPlacement(Transaction& transaction) {
   evacuations_.UpdateProcesses(responsive);
   SetLiveMembers(placement, responsive);
   if (!is_new) {
-    MarkMembersThatLackMemory(state_.topology->GetPlacement(), placement, capacity_.EstimateFutureLoad({}));
+    MarkMembersThatLackMemory(state_.topology->GetPlacement(), placement, capacity_.EstimateEnteringLoad());
   }
   domains_.AssignDomains(placement);
   const bool separates_all_copies = domains_.DoesSeparateAllCopies();
