@@ -69,3 +69,21 @@ A simulated search takes no time, so the rounds of a real snapshot leave the com
 ## Tests
 
 Rounds without snapshots no longer fill a cluster with garbage, and `small_disks_test.cc` expects all their writes to succeed. Another case adds live items until it gets `BUSY`, and then publishes.
+
+`CapacityTest.ReplacedSegmentsCountAsFreeOnlyOnce` covers the third attempt.
+
+## Why the wait remains
+
+"No snapshot below the capacity waits for a compaction" cannot hold with the present bytes per user. `tests/known_issues/test_compaction_wait.py` is its expected failure.
+
+1. A snapshot that searches all users writes L = k + reserve entries per user, and one small removal suffices for it. Removals are never refused.
+2. Deltas are immutable, so only a checkpoint or a compaction shortens a stored list. Without one, the two readable snapshots and the running one take 3L = 246 entries at k = 50, and each further snapshot adds 82.
+3. Admission reserves 166 entries and one round's quota. The room for a compaction and for a lost node must stay free.
+4. So at the capacity, a compaction of all shards has to finish within each such snapshot. It rewrites the vectors too, which is 3.4 KB per user with its items against the snapshot's 1.3 KB. Nothing bounds how much faster the searches are.
+
+| Option | Verdict |
+|---|---|
+| Reserve 3L entries | It costs 4.1 KB per user on 32 nodes, and only postpones the wait by one snapshot unless the compactions keep up |
+| Slow the rounds down to the compactions' rate | That is the same wait under another name |
+| Let a round use the compaction's room | A cluster could then fill up for good, which the [proof](disk-admission.md#proof) excludes |
+| Refuse removals while obsolete rows are pending | It breaks a stronger promise |

@@ -669,7 +669,8 @@ TEST_P(SmallDisksRandomTest, NoAdmittedHistoryStopsSnapshots) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SmallDisksRandomTest, testing::Values(0, 1, 2, 9));
+// With seed 36, obsolete rows have taken the room for the failure domain that is lost.
+INSTANTIATE_TEST_SUITE_P(Seeds, SmallDisksRandomTest, testing::Values(0, 1, 2, 9, 36));
 
 class SmallDisksErasureTest : public SmallDisksTest {
  protected:

@@ -104,6 +104,7 @@ bool IsSmallDisk(uint64_t limit_bytes, uint64_t median_bytes, double max_ratio =
 void Capacity::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes) {
   if (!state_.topology) return;
   usage_time_ = now;
+  usage_epoch_ = state_.topology->GetEpoch();
   if (now - last_shortage_time_ > kShortageReportTime) last_shortage_.clear();
   if (now - refused_backlog_time_ > kShortageReportTime) refused_backlog_ = {};
   required_memory_history_.emplace_back(now, EstimateClusterBytes(state_.head).required_memory);
@@ -132,7 +133,9 @@ uint64_t Capacity::GetLastDiskLimit(const std::string& name) const {
 }
 
 bool Capacity::EnsureUsage() const {
-  if (!has_usage_ && record_usage_) record_usage_();
+  // The first round of an epoch must not count on the disks of the nodes that have just left.
+  const bool is_current = has_usage_ && usage_epoch_ == state_.topology->GetEpoch();
+  if (!is_current && record_usage_) record_usage_();
   return has_usage_ || !record_usage_;
 }
 
@@ -255,7 +258,9 @@ Capacity::Resources Capacity::SumResources(std::string_view drained_name,
     resources.disk_bytes =
         std::min(resources.disk_bytes, member_limits.ComputeCapacity(copy_count, commit_domain_count));
   }
-  resources.free_disk_bytes = free_sizes.ComputeCapacity(copy_count, commit_domain_count);
+  resources.free_disk_bytes = free_sizes.ComputeUnbalancedCapacity(copy_count, commit_domain_count);
+  resources.unbalanced_disk_bytes =
+      free_sizes.ComputeCapacity(copy_count, commit_domain_count) - resources.free_disk_bytes;
   resources.max_segment_bytes = segment_limits.ComputeCapacity(copy_count, commit_domain_count);
   return resources;
 }
@@ -1007,8 +1012,20 @@ double Capacity::GetFreeSegmentBytes() const {
   return std::clamp(ComputeMinFreeBytes(), 0.0, GetFreeSegmentBytesAfterGc());
 }
 
+double Capacity::GetReportedFreeBytes() const {
+  if (resources_.disk_bytes == 0) return std::numeric_limits<double>::infinity();
+  return std::max(0.0, ComputeMinFreeBytes());
+}
+
 bool Capacity::HasUndeletedSegments() const {
-  return GetFreeSegmentBytes() * GetCopyCount() < 0.9 * ComputeFreeDiskBytesAfterGc();
+  if (resources_.disk_bytes == 0) return false;
+  // While copies are missing, the metadata overstates the usage, and only the time of a removal tells.
+  if (ComputeFreeDiskBytesAfterGc() == 0)
+    return SumRemovedSegmentBytes() > disk_samples_.front().removed_bytes;
+  // The metadata does not tell on which disks the segments are, so both sides assume the best choice of
+  // disks.
+  const double free_bytes = ComputeMinFreeBytes() * GetCopyCount() + resources_.unbalanced_disk_bytes;
+  return std::max(0.0, free_bytes) < 0.9 * ComputeFreeDiskBytesAfterGc();
 }
 
 double Capacity::SumRemovedSegmentBytes() const {

@@ -29,7 +29,7 @@ struct RewriteProgress {
 class Capacity {
  public:
   // `config` and `state` must outlive this object. `record_usage` must call RecordUsage. It runs before a
-  // decision for which no usage is recorded yet, as at the start of a term.
+  // decision for which no usage is recorded yet, as at the start of a term or of an epoch.
   Capacity(const ClusterConfig& config, const ClusterState& state, std::function<void()> record_usage = {})
       : config_(config), state_(state), record_usage_(std::move(record_usage)) {}
 
@@ -119,7 +119,9 @@ class Capacity {
   void RecordFailedRound(uint64_t round) { failed_round_ = round; }
   // Returns the size of one copy of the further segments that fit on the live nodes.
   double GetFreeSegmentBytes() const;
-  // Returns the same once the nodes have deleted all segments that the metadata does not refer to.
+  // Returns the same, but leaves no room for the repair of the copies that lost nodes held.
+  double GetReportedFreeBytes() const;
+  // Returns GetFreeSegmentBytes once the nodes have deleted all segments that the metadata does not refer to.
   double GetFreeSegmentBytesAfterGc() const { return ComputeFreeDiskBytesAfterGc() / GetCopyCount(); }
   // Returns whether segments that the metadata does not refer to may take a good part of that space.
   bool HasUndeletedSegments() const;
@@ -164,6 +166,7 @@ class Capacity {
     double disk_bytes = 0;
     std::optional<std::string> smallest_domain;  // It is set if the failure domains limit disk_bytes.
     double free_disk_bytes = 0;
+    double unbalanced_disk_bytes = 0;  // This much more fits only if the writers avoid the fullest domains.
     double used_disk_bytes = 0;
     double scratch_bytes = 0;
     // Rows spill only to the local disk, so the node with the least room for them limits all nodes.
@@ -331,7 +334,9 @@ class Capacity {
   mutable SegmentSizes segment_sizes_;
   uint64_t failed_round_ = 0;
   Grant grant_;
-  Duration usage_time_{};  // Of the last RecordUsage.
+  // These two are of the last RecordUsage.
+  Duration usage_time_{};
+  uint64_t usage_epoch_ = 0;
   // Why the last write that adds data was refused. It is empty if that write was accepted, or is long past.
   std::string last_shortage_;
   bool is_last_shortage_of_memory_ = false;

@@ -547,6 +547,15 @@ TEST_F(CapacityTest, NewCoordinatorAdmitsNothingWithoutTheUsage) {
   EXPECT_THAT(drain_node, ThrowsMessage<Error>(HasSubstr("not enough memory")));
 }
 
+TEST_F(CapacityTest, FirstRoundOfAnEpochDoesNotCountOnALostDisk) {
+  const Backlog backlog{.byte_count = 70'000 * kMegabyte};
+  Capacity capacity(config_, state_, [&] { capacity.RecordUsage(0s, nodes_); });
+  EXPECT_TRUE(capacity.HasDiskSpaceForRound(backlog));
+  LoseLastNode();
+  EditPlacement([](pb::Placement& placement) { placement.set_epoch(placement.epoch() + 1); });
+  EXPECT_FALSE(capacity.HasDiskSpaceForRound(backlog));
+}
+
 TEST_F(CapacityTest, FirstStatusOfATermHasTheHeadroom) {
   Capacity capacity(config_, state_, [&] { capacity.RecordUsage(0s, nodes_); });
   pb::ClusterStatus status;
@@ -782,6 +791,18 @@ TEST_F(CapacityTest, CopiesNeedDistinctFailureDomains) {
   EXPECT_FALSE(capacity_.HasDiskSpaceForRound({}));
 }
 
+// Alternating between the two fuller disks would store 300 MB, but a writer gives each of them a copy.
+TEST_F(CapacityTest, FreeSpaceAllowsForACopyInEachOfThreeFailureDomains) {
+  EditPlacement([](pb::Placement& placement) {
+    for (int node = 0; node < 4; ++node)
+      placement.mutable_members(node)->set_failure_domain(std::to_string(node % 3));
+  });
+  nodes_[1].set_disk_bytes(nodes_[1].disk_limit_bytes() - 100 * kMegabyte);
+  nodes_[2].set_disk_bytes(nodes_[2].disk_limit_bytes() - 200 * kMegabyte);
+  RecordAndDescribe();
+  EXPECT_NEAR(capacity_.GetFreeSegmentBytes(), 200 * kMegabyte, 1);
+}
+
 TEST_F(CapacityTest, UsersNeedDiskSpaceForTheirFutureLists) {
   SetDiskLimits({100, 100, 100, 100});
   RecordAndDescribe();
@@ -831,6 +852,29 @@ TEST_F(CapacityTest, CompactionNeedsBothGarbageAndShortSpace) {
   checkpoint.add_segments()->set_size(100'000);
   state_.checkpoints.segment_bytes = 100'000;
   EXPECT_FALSE(capacity_.IsCompactionDue());
+}
+
+// A round of this backlog needs 270 MB, and 450 MB with a compaction. Orphans take the rest of the disks.
+TEST_F(CapacityTest, ReplacedSegmentsCountAsFreeOnlyOnce) {
+  const Backlog backlog{.byte_count = 90 * kMegabyte};
+  const auto report_free_space = [&](Duration time, uint64_t megabytes) {
+    for (pb::NodeStatus& node : nodes_)
+      node.set_disk_bytes(node.disk_limit_bytes() - megabytes * kMegabyte / nodes_.size());
+    RecordAndDescribe(time);
+  };
+  const auto replace_segments = [&](Duration time, uint64_t old_free_megabytes, uint64_t new_free_megabytes) {
+    state_.rounds.segment_bytes = 60 * kMegabyte;
+    report_free_space(time, old_free_megabytes);
+    EXPECT_FALSE(capacity_.HasDiskSpaceForRound(backlog));
+    state_.rounds.segment_bytes = 0;
+    report_free_space(time + config_.failure_timeout / 2, new_free_megabytes);
+  };
+  // The nodes have yet to delete the 180 MB of copies.
+  replace_segments(0s, 300, 300);
+  EXPECT_TRUE(capacity_.HasDiskSpaceForRound(backlog));
+  // They have deleted them.
+  replace_segments(1h, 150, 330);
+  EXPECT_FALSE(capacity_.HasDiskSpaceForRound(backlog));
 }
 
 TEST_F(CapacityTest, FullClusterIsAProblem) {

@@ -75,4 +75,18 @@ double DiskSizes::ComputeCapacity(size_t copy_count, size_t domain_count, size_t
                   ComputeStorableBytes(domain_sizes, domain_count) / domain_count * copy_count);
 }
 
+double DiskSizes::ComputeUnbalancedCapacity(size_t copy_count, size_t domain_count) const {
+  const double balanced_bytes = ComputeCapacity(copy_count, domain_count);
+  if (sizes_by_domain_.size() != copy_count) return balanced_bytes;
+  const double smallest_bytes = SumDomainBytes(FindSmallestDomain());
+  if (smallest_bytes == 0) return balanced_bytes;
+  DiskSizes remaining = *this;
+  for (auto& [domain, sizes] : remaining.sizes_by_domain_) {
+    const double remaining_share = 1 - smallest_bytes / SumDomainBytes(domain);
+    for (double& size : sizes) size *= remaining_share;
+  }
+  return std::min(balanced_bytes,
+                  smallest_bytes * copy_count + remaining.ComputeCapacity(copy_count, domain_count));
+}
+
 }  // namespace snapknn::coordinator

@@ -25,6 +25,9 @@ class DiskSizes {
   // Returns how many bytes of segments, all copies included, fit on the `disk_count` smallest disks, if each
   // segment also needs copies in `domain_count` failure domains, or in all if there are fewer.
   double ComputeCapacity(size_t copy_count, size_t domain_count, size_t disk_count = SIZE_MAX) const;
+  // The same if the segments first fill the smallest of exactly `copy_count` domains, as those of writers do
+  // that have not yet learned of a full disk.
+  double ComputeUnbalancedCapacity(size_t copy_count, size_t domain_count) const;
 
  private:
   std::vector<std::string_view> ListMinorityDomains() const;

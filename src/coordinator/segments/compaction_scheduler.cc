@@ -85,7 +85,9 @@ Task<> CompactionScheduler::ReclaimSpaceForRound() {
     co_await RevokeOldPins();
     if (is_finished()) co_return;
 
-    const double free_bytes = capacity_.GetFreeSegmentBytes();
+    // Obsolete rows may have taken the room for a lost node, so that their repair would leave no space at
+    // all.
+    const double free_bytes = capacity_.GetReportedFreeBytes();
     if (std::vector<uint32_t> shards = PlanReclamation(free_bytes); !shards.empty()) {
       co_await CompactShards(std::move(shards), state_.head.round().number());
       has_awaited_deletions = false;
