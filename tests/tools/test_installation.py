@@ -71,6 +71,14 @@ def test_debian_package_contents(package_directory):
         assert all((root / path.lstrip("/")).is_file() for path in command.groups())
 
 
+def test_package_has_the_files_that_the_manual_uses(package_directory):
+    directory = package_directory / "root/usr/share/doc/snapknn"
+    text = "".join(page.read_text() for page in (directory / "docs/manual").iterdir())
+    paths = set(re.findall(r"\]\(\.\./\.\./((?:examples|deploy)/[^)]+)\)", text))
+    assert "examples/kafka_feed.py" in paths
+    assert [path for path in paths if not (directory / path).is_file()] == []
+
+
 @pytest.mark.parametrize(
     "page", ["README.md", *(f"docs/manual/{name}.md" for name in ("api", "python", "http", "recipes"))]
 )

@@ -13,4 +13,4 @@ joins JSON with tabs writes the same text for another label. `\u00e9` and `\"` h
 **Tests.** The 8 cases of `test_escapes_of_the_postgresql_text_format_change_no_label` failed before.
 
 **Also.** The error for compressed UTF-16 text, or for that without a byte order mark, did not name the encoding. Testing the first bytes during format detection opened each decompressor twice, which
-raised the CPU time of 60 small bzip2 files from 6 to 10 s to 13 to 15 s. The line reader tests its first block instead.
+cost 12.5 and 14.9 CPU seconds for 60 small bzip2 files, against 5.6 and 10.4 without it, on a busy machine. The line reader tests its first block instead.
