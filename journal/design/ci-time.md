@@ -36,7 +36,29 @@ One run on an otherwise nearly idle machine of 32 cores took 893 s, after a chan
 | C++ tests | 489 | The address sanitizer. All cores are busy until the last seconds, so only fewer tests or more cores would shorten it |
 | Cluster tests | 339 | `make test`, with 9 workers on 18 cores |
 
+## From 950 s
+
+New tests raised the time to about 950 s. Under the address sanitizer the profiles are flat: a third of a simulation's time is in the sanitizer's runtime, and no function of the engine has 4% of a join test.
+The variants below ran at the same time on a busy machine. The figures are user plus system CPU seconds, with one value per run.
+
+| Variant | 4 seeds | 3 join tests | 60 scenarios | Verdict |
+|---|---|---|---|---|
+| 4 frames per allocation | 26.9 | 22.5 | | |
+| 2 frames, which need no unwinding | 25.2, 24.6, 24.9 | 22.7, 22.1, 22.4 | 228 | Taken |
+| 2 frames, and no release of freed memory to the kernel | 25.2 | 21.3 | | Taken |
+| 2 frames, and a quarantine of 16 MB | 27.6 | 22.0 | | No gain, and a weaker check |
+| 2 frames, and `-O2` instead of `-O1` | 23.8, 24.3 | 20.7, 20.9 | 225 | 1 to 7% does not pay for a cold compiler cache |
+| 0 or 1 frames | | | | A test program's leak was no longer reported |
+
+`-O2` was expected to gain a fifth. jemalloc shortens the release simulation by 12% (15.2 s instead of 17.3 s for 12 seeds), which is a few seconds of CI, so it is not linked.
+
+The first two phases are now one: each C++ test stage builds its own preset, and starts its tests when that is done. With warm caches, the builds are mostly serial steps such as CMake, protoc and linking.
+That should save at most the 65 s of the former phase, and the sanitizer's options about 15 s. Both are estimates.
+
 ## What failed
 
 With seven tests on four cores, beside compilers under `SCHED_IDLE`, `ci_kill`, `ci_pause` and
 `test_member_rejoins_beside_one_that_cannot` timed out. So compilers never overlap cluster tests, even at idle priority.
+
+Linux's autogroups share the CPU between sessions first, and apply priorities only within one. `cluster up` gives each process its own session, while a fault scenario has one for all of its processes.
+So a test of 12 nodes on the same cores starves a scenario, and `SCHED_IDLE` in another session has no effect.
