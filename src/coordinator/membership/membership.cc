@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "coordinator/models/cost_model.h"
+#include "coordinator/placement/partition_owners.h"
 #include "protocol/time_limits.h"
 #include "segments/copy_rule.h"
 
@@ -384,6 +385,10 @@ void Membership::EndQuarantines() {
 Duration Membership::GrantLease(const pb::Member& process, Duration last_commit_time) {
   const NodeRecord& record = records_.at(process.name());
   if (!IsLive(process) || !IsResponsive(record) || record.is_stopping) return 0s;
+  // A draining node is retired only once its lease has ended, so that no snapshot waits for that.
+  const rpc::NodeId node = state_.topology->FindNode(process.name());
+  if (state_.topology->GetMember(node).is_draining() && !OwnsRows(state_.topology->GetPlacement(), node))
+    return 0s;
   const Duration now = term_.GetTime();
   return leases_.GrantLease(process.incarnation(), IsCoordinator(process) ? last_commit_time : now, now);
 }

@@ -145,7 +145,7 @@ std::vector<rpc::NodeId> EpochStarter::ListBlockedDrains() const {
 std::vector<rpc::NodeId> EpochStarter::ListRetirableNodes() const {
   std::vector<rpc::NodeId> nodes;
   for (const rpc::NodeId node : ListDrainingNodes()) {
-    if (!IsDrained(node)) continue;
+    if (!IsDrained(node) || membership_.MayHoldLease(node)) continue;
     nodes.push_back(node);
     if (!HasMajorityWithout(nodes)) nodes.pop_back();
   }
