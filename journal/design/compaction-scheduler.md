@@ -40,7 +40,7 @@ rounds at once. With the first version of the gate, these were the waits, of abo
 A trace of each wait showed that most had enough space. The gate required the round's room and a compaction's room to be free by the nodes' reports, less all segments of the last 1.2 s. So it counted three things twice:
 the output of a running batch, which is what the compaction's room is for; the segments that the batch had replaced; and recent deltas that the reports already had.
 
-The gate now tests two things apart (`Capacity::HasDiskSpaceForRound`):
+The gate now tests two things apart (`SegmentSpace::HasDiskSpaceForRound`):
 
 1. The round's own room must be free now, beside the unwritten part of a running batch. The free space is the best lower bound from any report of the last failure timeout.
 2. The compaction's room must be free once the running batch and the replaced segments are gone. That is the free space of a recent report, plus the segments that were replaced since, less those that were added.

@@ -5,7 +5,7 @@
 **Symptom.** 24 nodes with `--memory-limit 100MB --disk-limit 90MB` took 45,000 items of one topic, of dimension 1,024. Two scratch files reached 89 MB while the others had 8 MB, and
 the two healthy nodes were quarantined.
 
-**Cause.** `Capacity::GetDiskDemand` compared the total of the scratch files with the total of the disks.
+**Cause.** `CapacityModel::GetDiskDemand` compared the total of the scratch files with the total of the disks.
 
 **Fix.** With several regions, the capacity now counts four things:
 

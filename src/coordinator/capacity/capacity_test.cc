@@ -468,7 +468,7 @@ TEST_F(ListBudgetGrantTest, BudgetsFallFromTheLargestToTheSmallestAsTheDisksFill
     EXPECT_LE(budgets.entry_budget, previous.entry_budget);
   }
   EXPECT_EQ(budgets, (engine::ListBudgets{166, 128}));
-  EXPECT_TRUE(capacity_.HasDiskSpaceForRound({}));
+  EXPECT_TRUE(capacity_.GetSegmentSpace().HasDiskSpaceForRound({}));
 }
 
 TEST_F(ListBudgetGrantTest, WriteThatNeedsTheGrantedSpaceIsAdmittedDuringTheNextRound) {
@@ -550,10 +550,10 @@ TEST_F(CapacityTest, NewCoordinatorAdmitsNothingWithoutTheUsage) {
 TEST_F(CapacityTest, FirstRoundOfAnEpochDoesNotCountOnALostDisk) {
   const Backlog backlog{.byte_count = 70'000 * kMegabyte};
   Capacity capacity(config_, state_, [&] { capacity.RecordUsage(0s, nodes_); });
-  EXPECT_TRUE(capacity.HasDiskSpaceForRound(backlog));
+  EXPECT_TRUE(capacity.GetSegmentSpace().HasDiskSpaceForRound(backlog));
   LoseLastNode();
   EditPlacement([](pb::Placement& placement) { placement.set_epoch(placement.epoch() + 1); });
-  EXPECT_FALSE(capacity.HasDiskSpaceForRound(backlog));
+  EXPECT_FALSE(capacity.GetSegmentSpace().HasDiskSpaceForRound(backlog));
 }
 
 TEST_F(CapacityTest, FirstStatusOfATermHasTheHeadroom) {
@@ -662,7 +662,8 @@ TEST_F(CapacityTest, DefaultShardCountsCostNoCapacity) {
     state_.head.mutable_totals()->set_user_count(uint64_t{10'000} * node_count);
     const double usable_bytes = (node_count - (node_count > 2)) * ComputeRowMemoryLimit(100 * kMegabyte);
     const double headroom_bytes = RecordAndDescribe().memory_headroom_bytes();
-    EXPECT_NEAR(headroom_bytes, usable_bytes - capacity_.EstimateFutureBytes({}).required_memory, 1);
+    EXPECT_NEAR(headroom_bytes, usable_bytes - capacity_.GetModel().EstimateFutureBytes({}).required_memory,
+                1);
   }
 }
 
@@ -788,7 +789,7 @@ TEST_F(CapacityTest, CopiesNeedDistinctFailureDomains) {
   EXPECT_NEAR(get_headroom_megabytes("aaaaaaabc"), 3 * 95, 1);
   for (const size_t index : {7, 8}) nodes_[index].set_disk_bytes(100 * kMegabyte);
   RecordAndDescribe();
-  EXPECT_FALSE(capacity_.HasDiskSpaceForRound({}));
+  EXPECT_FALSE(capacity_.GetSegmentSpace().HasDiskSpaceForRound({}));
 }
 
 // Alternating between the two fuller disks would store 300 MB, but a writer gives each of them a copy.
@@ -800,7 +801,7 @@ TEST_F(CapacityTest, FreeSpaceAllowsForACopyInEachOfThreeFailureDomains) {
   nodes_[1].set_disk_bytes(nodes_[1].disk_limit_bytes() - 100 * kMegabyte);
   nodes_[2].set_disk_bytes(nodes_[2].disk_limit_bytes() - 200 * kMegabyte);
   RecordAndDescribe();
-  EXPECT_NEAR(capacity_.GetFreeSegmentBytes(), 200 * kMegabyte, 1);
+  EXPECT_NEAR(capacity_.GetSegmentSpace().GetFreeSegmentBytes(), 200 * kMegabyte, 1);
 }
 
 TEST_F(CapacityTest, UsersNeedDiskSpaceForTheirFutureLists) {
@@ -840,18 +841,18 @@ TEST_F(CapacityTest, CompactionNeedsBothGarbageAndShortSpace) {
   state_.head.mutable_totals()->set_item_count(1000);
   state_.rounds.segment_bytes = 10 * kMegabyte;
   RecordAndDescribe();
-  EXPECT_FALSE(capacity_.IsCompactionDue());
+  EXPECT_FALSE(capacity_.GetSegmentSpace().IsCompactionDue());
   for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(node.disk_limit_bytes());
   RecordAndDescribe();
-  EXPECT_TRUE(capacity_.IsCompactionDue());
+  EXPECT_TRUE(capacity_.GetSegmentSpace().IsCompactionDue());
   state_.rounds.segment_bytes = 300'000;
-  EXPECT_FALSE(capacity_.IsCompactionDue());
+  EXPECT_FALSE(capacity_.GetSegmentSpace().IsCompactionDue());
   // This checkpoint replaces its segments two snapshots later.
   pb::Checkpoint& checkpoint = state_.checkpoints.rows[GetShardKey(0, 1)];
   checkpoint.set_round(1);
   checkpoint.add_segments()->set_size(100'000);
   state_.checkpoints.segment_bytes = 100'000;
-  EXPECT_FALSE(capacity_.IsCompactionDue());
+  EXPECT_FALSE(capacity_.GetSegmentSpace().IsCompactionDue());
 }
 
 // A round of this backlog needs 270 MB, and 450 MB with a compaction. Orphans take the rest of the disks.
@@ -865,16 +866,16 @@ TEST_F(CapacityTest, ReplacedSegmentsCountAsFreeOnlyOnce) {
   const auto replace_segments = [&](Duration time, uint64_t old_free_megabytes, uint64_t new_free_megabytes) {
     state_.rounds.segment_bytes = 60 * kMegabyte;
     report_free_space(time, old_free_megabytes);
-    EXPECT_FALSE(capacity_.HasDiskSpaceForRound(backlog));
+    EXPECT_FALSE(capacity_.GetSegmentSpace().HasDiskSpaceForRound(backlog));
     state_.rounds.segment_bytes = 0;
     report_free_space(time + config_.failure_timeout / 2, new_free_megabytes);
   };
   // The nodes have yet to delete the 180 MB of copies.
   replace_segments(0s, 300, 300);
-  EXPECT_TRUE(capacity_.HasDiskSpaceForRound(backlog));
+  EXPECT_TRUE(capacity_.GetSegmentSpace().HasDiskSpaceForRound(backlog));
   // They have deleted them.
   replace_segments(1h, 150, 330);
-  EXPECT_FALSE(capacity_.HasDiskSpaceForRound(backlog));
+  EXPECT_FALSE(capacity_.GetSegmentSpace().HasDiskSpaceForRound(backlog));
 }
 
 TEST_F(CapacityTest, FullClusterIsAProblem) {
@@ -918,14 +919,14 @@ TEST_F(CapacityTest, CheckpointsWaitForSpace) {
   const uint32_t shard_count = state_.topology->GetShardCount();
   state_.head.mutable_totals()->set_item_count(1'000'000);
   RecordAndDescribe();
-  EXPECT_EQ(capacity_.CountAllowedCheckpoints(), shard_count);
+  EXPECT_EQ(capacity_.GetSegmentSpace().CountAllowedCheckpoints(), shard_count);
   for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(90'000 * kMegabyte);
   RecordAndDescribe();
   state_.checkpoints.rows[GetShardKey(0, 1)].set_round(1);
-  EXPECT_EQ(capacity_.CountAllowedCheckpoints(), shard_count / 2 - 1);
+  EXPECT_EQ(capacity_.GetSegmentSpace().CountAllowedCheckpoints(), shard_count / 2 - 1);
   for (pb::NodeStatus& node : nodes_) node.set_disk_bytes(node.disk_limit_bytes());
   RecordAndDescribe();
-  EXPECT_EQ(capacity_.CountAllowedCheckpoints(), 0);
+  EXPECT_EQ(capacity_.GetSegmentSpace().CountAllowedCheckpoints(), 0);
 }
 
 }  // namespace

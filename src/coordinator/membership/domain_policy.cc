@@ -76,8 +76,9 @@ std::vector<std::string> DomainPolicy::ChooseDomains(const pb::Placement& placem
     ++node_count;
     memory_bytes += ComputeRowMemoryLimit(reports[node].memory_limit_bytes);
   }
-  const double needed_bytes = EstimatePeakDiskBytes(capacity_.EstimateFutureBytes(backlog_), memory_bytes,
-                                                    node_count, placement.schema().copy_count());
+  const double needed_bytes =
+      EstimatePeakDiskBytes(capacity_.GetModel().EstimateFutureBytes(backlog_), memory_bytes, node_count,
+                            placement.schema().copy_count());
   const double capacity_bytes = ComputeDiskCapacity(placement, reports, reported_domains);
   // Default limits differ slightly between equal machines.
   if (needed_bytes < kUsableDiskFraction * capacity_bytes ||

@@ -159,7 +159,7 @@ bool EpochStarter::IsPlacementOutdated() {
     return true;
   }
   if (CanMarkedMemberHoldBackups(state_.topology->GetPlacement(),
-                                 [this] { return capacity_.EstimateEnteringLoad(); })) {
+                                 [this] { return capacity_.GetModel().EstimateEnteringLoad(); })) {
     return true;
   }
   return evacuations_.IsPlacementOutdated() || !ListRetirableNodes().empty() ||
@@ -260,7 +260,8 @@ void EpochStarter::BuildPlacement(Transaction& transaction) {
   evacuations_.UpdateProcesses(responsive);
   SetLiveMembers(placement, responsive);
   if (!is_new) {
-    MarkMembersThatLackMemory(state_.topology->GetPlacement(), placement, capacity_.EstimateEnteringLoad());
+    MarkMembersThatLackMemory(state_.topology->GetPlacement(), placement,
+                              capacity_.GetModel().EstimateEnteringLoad());
   }
   domains_.AssignDomains(placement);
   const bool separates_all_copies = domains_.DoesSeparateAllCopies();

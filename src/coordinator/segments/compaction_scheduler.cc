@@ -87,14 +87,14 @@ Task<> CompactionScheduler::ReclaimSpaceForRound() {
 
     // Obsolete rows may have taken the room for a lost node, so that their repair would leave no space at
     // all.
-    const double free_bytes = capacity_.GetReportedFreeBytes();
+    const double free_bytes = space_.GetReportedFreeBytes();
     if (std::vector<uint32_t> shards = PlanReclamation(free_bytes); !shards.empty()) {
       co_await CompactShards(std::move(shards), state_.head.round().number());
       has_awaited_deletions = false;
     } else if (!std::exchange(has_awaited_deletions, true)) {
       // The segments of a failed round are deleted after two GC generations and an inventory.
       co_await term_.GetChangeSignal().WaitUntil(
-          [&] { return !capacity_.HasUndeletedSegments() || is_finished(); },
+          [&] { return !space_.HasUndeletedSegments() || is_finished(); },
           5 * term_.GetConfig().failure_timeout);
     } else if (!PlanReclamation(free_bytes + SumPendingCheckpointBytes(state_, state_.head.retained_round()))
                     .empty()) {
@@ -122,11 +122,11 @@ Task<> CompactionScheduler::ContinueErasure() {
     if (shards.empty())
       co_return co_await term_.CommitTransaction(std::bind_front(&ErasurePass::StartNextPass, &pass));
     const uint64_t last_round = state_.head.erasure_pass().last_round();
-    if (capacity_.HasRoomForAllShards()) {
+    if (space_.HasRoomForAllShards()) {
       // Consecutive shards have different primaries, which work in parallel.
       shards.resize(due_count);
     } else {
-      shards = PlanBatch(std::move(shards), last_round, capacity_.GetFreeSegmentBytes(), due_count);
+      shards = PlanBatch(std::move(shards), last_round, space_.GetFreeSegmentBytes(), due_count);
     }
     if (shards.empty())
       throw Error(ErrorCode::kStorage,
@@ -146,12 +146,12 @@ void CompactionScheduler::DescribeErasureDelay(pb::ClusterStatus& status) const 
 }
 
 double CompactionScheduler::EstimateLiveBytes() const {
-  return engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) + capacity_.EstimateExtraListBytes();
+  return engine::EstimateCheckpointBytes(term_.GetConfig(), state_.head) + model_.EstimateExtraListBytes();
 }
 
 double CompactionScheduler::EstimateCompactedShardBytes() const {
   return (EstimateCompactedBytes(term_.GetConfig(), state_, state_.head.retained_round()) +
-          capacity_.EstimateExtraListBytes()) /
+          model_.EstimateExtraListBytes()) /
          state_.topology->GetShardCount();
 }
 
@@ -160,17 +160,17 @@ bool CompactionScheduler::IsEarlyCompactionDue() const {
   // The rounds can add this fraction of the stored deltas while a batch runs.
   constexpr double kDeltaGrowthFraction = 0.5;
   // A compaction cannot make room for rows that exceed the disks.
-  if (term_.GetTime() < next_early_compaction_time_ || !capacity_.IsCompactionDue() ||
-      capacity_.DoRowsExceedDisks({})) {
+  if (term_.GetTime() < next_early_compaction_time_ || !space_.IsCompactionDue() ||
+      model_.DoRowsExceedDisks({})) {
     return false;
   }
   // A further batch would take the rounds' room before the nodes have deleted what the last one has replaced.
-  if (capacity_.IsDeletionPending()) return false;
+  if (space_.IsDeletionPending()) return false;
   const double live_bytes = EstimateLiveBytes();
   const double batch_bytes = GetCompactionStepFraction(state_.topology->GetLiveNodes().size()) * live_bytes;
   // The rounds of one snapshot follow each other at once, and can take the lists to their budget.
-  const double list_growth = std::max(0.0, capacity_.EstimateListGrowth(capacity_.EstimateFutureBytes({})) -
-                                               capacity_.EstimateExtraListBytes());
+  const double list_growth = std::max(
+      0.0, model_.EstimateListGrowth(model_.EstimateFutureBytes({})) - model_.EstimateExtraListBytes());
   // The compaction would end an export, so only the obsolete bytes that its pin keeps count against it.
   if (HasOldPins()) {
     const double garbage_bytes =
@@ -189,8 +189,7 @@ Task<> CompactionScheduler::CompactEarly() {
     // A compaction would have to keep every snapshot since the pinned one.
     error = co_await CatchError(RevokeOldPins());
     if (!error && !HasOldPins()) co_return;
-  } else if (std::vector<uint32_t> shards = PlanReclamation(capacity_.GetFreeSegmentBytes());
-             !shards.empty()) {
+  } else if (std::vector<uint32_t> shards = PlanReclamation(space_.GetFreeSegmentBytes()); !shards.empty()) {
     CountProbe("early_compaction");
     error = co_await CatchError(CompactShards(std::move(shards), state_.head.round().number()));
     if (!error) co_return;
@@ -202,7 +201,7 @@ Task<> CompactionScheduler::CompactEarly() {
 Task<> CompactionScheduler::PackDeltas() {
   may_have_due_runs_ = false;
   // If disk space is low, checkpoints replace the deltas, and need the space.
-  if (capacity_.AreDisksFull() || capacity_.IsCompactionDue()) co_return;
+  if (space_.AreDisksFull() || space_.IsCompactionDue()) co_return;
   std::vector<uint32_t> shards = ChooseDeltaRunShards(state_, term_.GetTuning());
   if (shards.empty()) co_return;
   // No compaction is due, so the disks have ample room for delta runs.
@@ -220,7 +219,7 @@ void CompactionScheduler::RecordRound(double garbage_bytes) {
       std::max<double>(term_.GetTuning().max_checkpoint_age, shard_bytes / kDeltaOverheadBytes);
   checkpoint_credit_ +=
       std::max(garbage_bytes / (shard_bytes + kCheckpointOverheadBytes), shard_count / max_age);
-  checkpoint_credit_ = capacity_.IsCompactionDue() ? shard_count : std::min(checkpoint_credit_, shard_count);
+  checkpoint_credit_ = space_.IsCompactionDue() ? shard_count : std::min(checkpoint_credit_, shard_count);
 }
 
 std::vector<uint32_t> CompactionScheduler::ChooseCheckpoints() const {
@@ -237,7 +236,7 @@ std::vector<uint32_t> CompactionScheduler::ChooseCheckpoints() const {
   std::ranges::sort(candidates);
   std::vector<uint32_t> shards(
       std::min({candidates.size(), kMaxShardsPerBatch, static_cast<size_t>(checkpoint_credit_),
-                capacity_.CountAllowedCheckpoints()}));
+                space_.CountAllowedCheckpoints()}));
   for (size_t index = 0; index < shards.size(); ++index) shards[index] = candidates[index].second;
   return shards;
 }
@@ -283,7 +282,7 @@ std::vector<uint32_t> CompactionScheduler::PlanBatch(std::vector<uint32_t> candi
 }
 
 std::vector<uint32_t> CompactionScheduler::PlanReclamation(double free_bytes) const {
-  if (!capacity_.HasGarbage()) return {};
+  if (!space_.HasGarbage()) return {};
   const uint64_t retained_round = state_.head.retained_round();
   std::vector<uint32_t> shards;
   for (uint32_t shard = 0; shard < state_.topology->GetShardCount(); ++shard) {

@@ -29,7 +29,8 @@ class CompactionScheduler {
       : term_(term),
         state_(state),
         membership_(membership),
-        capacity_(capacity),
+        model_(capacity.GetModel()),
+        space_(capacity.GetSegmentSpace()),
         retention_(retention),
         gate_(gate),
         work_(work),
@@ -83,7 +84,8 @@ class CompactionScheduler {
   Term& term_;
   const ClusterState& state_;
   const Membership& membership_;
-  const Capacity& capacity_;
+  const CapacityModel& model_;
+  const SegmentSpace& space_;
   RetentionPolicy& retention_;
   RoundSpaceGate& gate_;
   BackgroundWork& work_;

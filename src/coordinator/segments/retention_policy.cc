@@ -172,7 +172,7 @@ void RetentionPolicy::DeleteOldRounds(Transaction& transaction) const {
 
   // A whole round becomes obsolete only once every shard has a checkpoint, and the disks may lack the room
   // for that. Rewriting the rounds' rows frees a primary's deltas as soon as its own shards have checkpoints.
-  if (capacity_.HasRoomForAllShards()) return;
+  if (space_.HasRoomForAllShards()) return;
   for (; row != rows.end() && !transaction.IsFull(); ++row) {
     const auto is_needed = [&](const pb::RoundRecord::Deltas& deltas) {
       return std::ranges::any_of(deltas.shards(),

@@ -10,7 +10,7 @@ namespace snapknn::coordinator {
 class RetentionPolicy {
  public:
   RetentionPolicy(Term& term, const ClusterState& state, const Capacity& capacity)
-      : term_(term), state_(state), capacity_(capacity) {}
+      : term_(term), state_(state), space_(capacity.GetSegmentSpace()) {}
 
   // Returns the segments that rebuild a shard. For a shard that is moving, it pins the segments and the later
   // deltas, until the next call or the end of the move.
@@ -24,7 +24,7 @@ class RetentionPolicy {
   // because they cannot be renewed otherwise.
   void AdvancePinTime();
 
-  bool AreDisksFull() const { return capacity_.AreDisksFull(); }
+  bool AreDisksFull() const { return space_.AreDisksFull(); }
 
   // Deletes the deltas and checkpoints that no retained snapshot needs. Returns false if the transaction
   // is full, so that some of them may remain.
@@ -51,7 +51,7 @@ class RetentionPolicy {
 
   Term& term_;
   const ClusterState& state_;
-  const Capacity& capacity_;
+  const SegmentSpace& space_;
   SnapshotPins pins_;
   Duration pin_time_{};
   Duration pin_advance_time_ = term_.GetTime();

@@ -12,20 +12,20 @@ double RoundSpaceGate::GetPendingCheckpointBytes() const {
 }
 
 double RoundSpaceGate::GetAvailableBytes() const {
-  return capacity_.GetFreeSegmentBytesAfterGc() + GetPendingCheckpointBytes();
+  return space_.GetFreeSegmentBytesAfterGc() + GetPendingCheckpointBytes();
 }
 
 bool RoundSpaceGate::HasMargin(uint64_t additional_bytes) const {
   Backlog backlog = backlog_;
   backlog.byte_count += additional_bytes;
-  return capacity_.HasUnusedSpaceForRound(backlog);
+  return space_.HasUnusedSpaceForRound(backlog);
 }
 
 bool RoundSpaceGate::HasRoom() const {
-  if (!IsJobRunning()) return capacity_.HasDiskSpaceForRound(backlog_);
+  if (!IsJobRunning()) return space_.HasDiskSpaceForRound(backlog_);
   const double committed_bytes =
       static_cast<double>(state_.checkpoints.segment_bytes) - job_.initial_checkpoint_bytes;
-  return capacity_.HasDiskSpaceForRound(backlog_, {job_.planned_bytes, std::max(0.0, committed_bytes)});
+  return space_.HasDiskSpaceForRound(backlog_, {job_.planned_bytes, std::max(0.0, committed_bytes)});
 }
 
 bool RoundSpaceGate::TryAdmitRound() {
@@ -47,10 +47,10 @@ bool RoundSpaceGate::IsPassNeeded() {
     exhausted_bytes_.reset();
     return false;
   }
-  if (is_retry) capacity_.RecordFailedRound(round);
-  const bool do_rows_exceed_disks = capacity_.DoRowsExceedDisks(backlog_);
+  if (is_retry) space_.RecordFailedRound(round);
+  const bool do_rows_exceed_disks = model_.DoRowsExceedDisks(backlog_);
   if (!exhausted_bytes_ && failed_pass_count_ == 0 && do_rows_exceed_disks) {
-    exhausted_bytes_ = capacity_.GetFreeSegmentBytesAfterGc() + state_.GetShardSegmentBytes() -
+    exhausted_bytes_ = space_.GetFreeSegmentBytesAfterGc() + state_.GetShardSegmentBytes() -
                        EstimateRowBytes(term_.GetConfig(), state_.head).checkpoints;
   }
   if (exhausted_bytes_ && !is_retry) {
@@ -72,7 +72,7 @@ uint64_t RoundSpaceGate::GetSearchLimit() const {
   if (!exhausted_bytes_) return UINT64_MAX;
   constexpr double kFreeSpaceFraction = 0.125;
   const double list_bytes = sizeof(Neighbor) * GetListLength(term_.GetConfig());
-  return 1 + kFreeSpaceFraction * capacity_.GetFreeSegmentBytes() / list_bytes /
+  return 1 + kFreeSpaceFraction * space_.GetFreeSegmentBytes() / list_bytes /
                  state_.topology->GetLiveNodes().size();
 }
 

@@ -11,7 +11,11 @@ class RoundSpaceGate {
  public:
   // `backlog` is the sequencer's. All arguments must outlive this object.
   RoundSpaceGate(Term& term, const ClusterState& state, const Backlog& backlog, Capacity& capacity)
-      : term_(term), state_(state), backlog_(backlog), capacity_(capacity) {}
+      : term_(term),
+        state_(state),
+        backlog_(backlog),
+        model_(capacity.GetModel()),
+        space_(capacity.GetSegmentSpace()) {}
 
   // Call this when a round is due. If it returns true, the caller must start the round. Otherwise the round
   // waits for a pass of compactions, until it has room or EndPass is called.
@@ -48,7 +52,8 @@ class RoundSpaceGate {
   Term& term_;
   const ClusterState& state_;
   const Backlog& backlog_;
-  Capacity& capacity_;
+  const CapacityModel& model_;
+  SegmentSpace& space_;
   Job job_;
   bool is_round_waiting_ = false;
   std::optional<uint64_t> started_round_;  // The number of the last round since the last pass.
