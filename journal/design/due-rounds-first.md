@@ -21,6 +21,7 @@ A round without room still waits for a running trim. Otherwise it would start a 
 |---|---|
 | One trim transaction between two rounds, and none beside them | Rejected. A round can make more rows obsolete than one transaction deletes, so consecutive rounds would delay the erasure without a bound |
 | The first transaction beside the rounds too | Rejected. It advances the GC generation, and two advances during one round would close the generation of its deltas. It also stores the round's cost for the pacing |
+| The trim of the change records beside the rounds too | Built, and reverted after a review. A prepared round may use the ID table of a record that expires before the commit, and the new snapshot's changes would be `GONE` |
 | A lower priority for background transactions | Rejected. Writes keep the queue busy, so compactions would starve |
 | Several compactions in one transaction | Not built. It would shorten a batch, but delay a round as much as one does |
 

@@ -150,17 +150,14 @@ bool RoundDriver::IsTrimDue() const {
   return IsGcDue() || term_.GetTime() - last_trim_time_ >= GetGcInterval();
 }
 
-void RoundDriver::DeleteObsoleteRows(Transaction& transaction) {
-  is_trim_complete_ = retention_.TrimDeltas(transaction);
-  ChangeLog(state_).TrimChanges(transaction);
-}
-
-// The GC generation advances only here, because two advances during a round would close that of its deltas.
+// Two changes must lie between the rounds. Two advances of the GC generation would close that of a round's
+// deltas, and a prepared round may use the ID tables of a change record that expires before its commit.
 Task<> RoundDriver::TrimMetadata() {
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     if (round_sample_)
       cost_estimator_.RecordRound(*std::exchange(round_sample_, std::nullopt), transaction.head);
-    DeleteObsoleteRows(transaction);
+    ChangeLog(state_).TrimChanges(transaction);
+    is_trim_complete_ = retention_.TrimDeltas(transaction);
     if (!IsGcDue()) return;
     transaction.head.set_gc_generation(transaction.head.gc_generation() + 1);
     last_gc_time_ = term_.GetTime();
@@ -176,7 +173,9 @@ Task<> RoundDriver::FinishTrim() {
   while (!is_trim_complete_) {
     std::vector<BackgroundWork::Output> outputs(1);
     outputs[0].replaces_segments = true;
-    outputs[0].put_row = std::bind_front(&RoundDriver::DeleteObsoleteRows, this);
+    outputs[0].put_row = [this](Transaction& transaction) {
+      is_trim_complete_ = retention_.TrimDeltas(transaction);
+    };
     if (co_await CatchError(background_.CommitOutputs(std::move(outputs)))) break;
   }
   is_trim_running_ = false;
