@@ -99,6 +99,24 @@ TEST_P(EvacuationTest, RollingRestartRebuildsNothingAndKeepsEveryBackup) {
   EXPECT_EQ(CountNewProbes("lease_awaited"), 0);
 }
 
+// The load goes through the draining node, which answers without a lease before it leaves.
+TEST_P(EvacuationTest, DrainDelaysNoSnapshot) {
+  const size_t machine = GetPeer(0);
+  pb::AdminRequest request;
+  request.set_drain_node(simulation::GetNodeName(machine));
+  ASSERT_TRUE(RunCall(cluster_->CallNode<bool>(machine, [request](Node& node) -> Task<bool> {
+                co_await node.RunAdminAction(request);
+                co_return true;
+              })).IsOk());
+  RunLoadUntil(machine, [&] {
+    const uint64_t snapshot = TakeSnapshot(coordinator_).GetValue().snapshot();
+    EXPECT_EQ(LookUpUsers(machine).GetValue().snapshot, snapshot);
+    return GetStatus(coordinator_).GetValue().drained_nodes_size() == 1;
+  });
+  RunLoadUntil(coordinator_, [] { return true; });
+  EXPECT_EQ(CountNewProbes("lease_awaited"), 0);
+}
+
 TEST_P(EvacuationTest, StoppingNodeServesButIsNotReady) {
   DelayShardLoads(1h);
   StartStop(GetPeer(0));
