@@ -6,6 +6,8 @@ namespace {
 
 class BackgroundWorkTest : public ClusterFixture {
  protected:
+  static constexpr uint32_t kShardCount = 1024;
+
   void SetUp() override {}
 
   void LoadCluster(uint32_t node_count, uint32_t shard_count, uint64_t row_count) {
@@ -46,6 +48,28 @@ class BackgroundWorkTest : public ClusterFixture {
     ASSERT_EQ(DescribeResult(RunCall(cluster_->CallNode<bool>(0, pin_snapshot))), "OK");
   }
 
+  // Returns a pinned snapshot that keeps an obsolete checkpoint of each shard.
+  uint64_t PinObsoleteCheckpoints() {
+    scenario_.tuning.max_checkpoint_age = 1;
+    LoadCluster(3, kShardCount, 8000);
+    const auto publish_until = [&](size_t checkpoint_count) {
+      for (int count = 0; count < 40 && CountRows("checkpoint/") < checkpoint_count; ++count) {
+        ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
+        AdvanceTime(1s);
+      }
+      ASSERT_GE(CountRows("checkpoint/"), checkpoint_count);
+    };
+    publish_until(kShardCount - 10);
+    // The pin keeps the first checkpoint of each shard beside its second one.
+    const uint64_t snapshot = TakeSnapshot(0).GetValue().snapshot();
+    PinSnapshot(snapshot, /*releases=*/false);
+    WriteItemsAndUsers(8000);
+    publish_until(2 * kShardCount - 20);
+    for (int count = 0; count < 2; ++count) EXPECT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
+    AdvanceTime(1s);
+    return snapshot;
+  }
+
   size_t CountRows(std::string_view prefix) {
     const simulation::MetadataServer& server = cluster_->GetMetadata();
     return std::ranges::count_if(server.GetEntries(server.GetVersion()),
@@ -67,25 +91,7 @@ class BackgroundWorkTest : public ClusterFixture {
 };
 
 TEST_P(BackgroundWorkTest, SnapshotDoesNotWaitForALongTrim) {
-  constexpr uint32_t kShardCount = 1024;
-  scenario_.tuning.max_checkpoint_age = 1;
-  LoadCluster(3, kShardCount, 8000);
-  const auto publish_until = [&](size_t checkpoint_count) {
-    for (int count = 0; count < 40 && CountRows("checkpoint/") < checkpoint_count; ++count) {
-      ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
-      AdvanceTime(1s);
-    }
-    ASSERT_GE(CountRows("checkpoint/"), checkpoint_count);
-  };
-  publish_until(kShardCount - 10);
-  // The pin keeps the first checkpoint of each shard beside its second one.
-  const uint64_t snapshot = TakeSnapshot(0).GetValue().snapshot();
-  PinSnapshot(snapshot, /*releases=*/false);
-  WriteItemsAndUsers(8000);
-  publish_until(2 * kShardCount - 20);
-  for (int count = 0; count < 2; ++count) ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
-  AdvanceTime(1s);
-  PinSnapshot(snapshot, /*releases=*/true);
+  PinSnapshot(PinObsoleteCheckpoints(), /*releases=*/true);
 
   SlowDownMetadata();
   ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
@@ -95,6 +101,26 @@ TEST_P(BackgroundWorkTest, SnapshotDoesNotWaitForALongTrim) {
   AdvanceTime(10s);
   EXPECT_GE(checkpoint_transaction_count_, 15);
   EXPECT_LE(CountRows("checkpoint/"), kShardCount);
+}
+
+// A prepared round may use the ID table of a record that expires before its commit.
+TEST_P(BackgroundWorkTest, TrimBesideTheRoundsDeletesNoChangeRecord) {
+  scenario_.tuning.collection_interval = 1h;
+  const uint64_t snapshot = PinObsoleteCheckpoints();
+  // The records are a second apart, and expire after 11 minutes.
+  for (; scheduler_.GetTime() < 11min + 20s; AdvanceTime(5s)) PinSnapshot(snapshot, /*releases=*/false);
+  PinSnapshot(snapshot, /*releases=*/true);
+  SlowDownMetadata();
+  cluster_->GetMetadata().GetConditions().max_latency = 300ms;
+  ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
+  ASSERT_LT(MeasureTimeUntil([&] { return checkpoint_transaction_count_ >= 2; }), 1min);
+  const size_t record_count = CountRows("changes/");
+  AdvanceTime(10s);
+  EXPECT_GE(checkpoint_transaction_count_, 15);
+  EXPECT_EQ(CountRows("changes/"), record_count);
+  ASSERT_EQ(DescribeResult(TakeSnapshot(0)), "OK");
+  AdvanceTime(1s);
+  EXPECT_LT(CountRows("changes/"), record_count);
 }
 
 TEST_P(BackgroundWorkTest, CutoffDoesNotWaitForTheTransactionsOfABatchOfCompactions) {
