@@ -97,6 +97,7 @@ class TopicScan {
  private:
   // The kernel takes this many queries at a time.
   static constexpr size_t kListSize = 192;
+  static constexpr size_t kCacheLineBytes = 64;
 
   struct QueryEncoding {
     TopicQuery mapping;
@@ -201,26 +202,39 @@ class TopicScan {
     return {buffers.data(), count};
   }
 
-  // Prefetches one of `part_count` parts of what the scan reads of `block`.
-  void PrefetchBlock(size_t block, size_t part, size_t part_count) const {
+  // Returns the cache lines of one of `part_count` parts of what the scan reads of `block`. `buffer` has room
+  // for those of a whole block.
+  kernel::PrefetchList ListCacheLines(size_t block, size_t part, size_t part_count,
+                                      const void** buffer) const {
     const size_t first_row = block * kernel::kBlockRowCount + part * kernel::kBlockRowCount / part_count;
     const size_t end_row = std::min(topic_.rows.size(), block * kernel::kBlockRowCount +
                                                             (part + 1) * kernel::kBlockRowCount / part_count);
-    if (first_row >= end_row) return;
-    PrefetchFloats(&topic_.codes[first_row * word_count_], (end_row - first_row) * word_count_);
-    if (part == 0) PrefetchFloats(&topic_.blocks[block], sizeof(BurstBlock) / sizeof(float));
+    size_t count = 0;
+    const auto list_bytes = [&](const void* start, size_t byte_count) {
+      for (size_t offset = 0; offset < byte_count; offset += kCacheLineBytes)
+        buffer[count++] = static_cast<const char*>(start) + offset;
+    };
+    if (first_row >= end_row) return {};
     // Fewer queries score only some of the rows.
     for (size_t row = first_row; part_count > 1 && row < end_row; ++row) {
       __builtin_prefetch(&topic_.rows[std::min(row + kernel::kBlockRowCount, topic_.rows.size() - 1)]);
-      PrefetchFloats(topic_.rows[row].vector, topic_.space.dimension);
-      __builtin_prefetch(topic_.rows[row].vector + topic_.space.dimension - 1);
+      list_bytes(topic_.rows[row].vector, topic_.space.dimension * sizeof(float));
+      buffer[count++] = topic_.rows[row].vector + topic_.space.dimension - 1;
     }
+    list_bytes(&topic_.codes[first_row * word_count_],
+               (end_row - first_row) * word_count_ * sizeof(uint32_t));
+    if (part == 0) list_bytes(&topic_.blocks[block], sizeof(BurstBlock));
+    return {buffer, count};
   }
 
   void ScanBlocks(size_t first_block, size_t end_block) {
     const kernel::FilterKernel& kernel = search_.kernel;
     std::array<uint32_t, kListSize + kernel::kListPadding> indices;
     AlignedVector<uint32_t> pairs(kernel::kBlockRowCount * kListSize);
+    // A row has a vector and codes, and the first may start and end within a cache line.
+    const size_t row_bytes = topic_.space.dimension * sizeof(float) + word_count_ * sizeof(uint32_t);
+    AlignedVector<const void*> cache_lines(kernel::kBlockRowCount * (row_bytes / kCacheLineBytes + 3) +
+                                           sizeof(BurstBlock) / kCacheLineBytes + 2);
     BurstBlock::Values biases;
     kernel::CodeTest test{.query_stride = word_count_,
                           .row_tolerances = biases.data(),
@@ -248,7 +262,6 @@ class TopicScan {
                       max_query_length_ * excess_errors[row];
       }
       for (size_t list = 0; list < list_count; ++list) {
-        PrefetchBlock(block + 1, list, list_count);
         const size_t first_query = list * kListSize;
         test.query_codes = &codes_[first_query * word_count_];
         test.query_thresholds = &thresholds_[first_query];
@@ -256,8 +269,9 @@ class TopicScan {
         kernel::QueryList queries{indices.data(), std::min(kListSize, batch_.size() - first_query)};
         if (uses_tiles) queries = FilterByTiles(test, queries, tile_lists);
         if (queries.size == 0) continue;
-        ScorePairs(std::span(pairs).first(kernel.collect_pairs(test, queries, pairs.data())), first_query,
-                   &topic_.rows[first_row]);
+        const size_t pair_count = kernel.collect_pairs(
+            test, queries, ListCacheLines(block + 1, list, list_count, cache_lines.data()), pairs.data());
+        ScorePairs(std::span(pairs).first(pair_count), first_query, &topic_.rows[first_row]);
       }
     }
   }

@@ -41,6 +41,12 @@ struct QueryList {
   size_t size;
 };
 
+// Addresses that a kernel prefetches between its products.
+struct PrefetchList {
+  const void* const* addresses;
+  size_t size;
+};
+
 // The extent of a set of rows in their leading coordinates, and their largest tolerance.
 struct BoundingBox {
   float lower[kBoxWidth];
@@ -140,7 +146,7 @@ struct FilterKernel {
   // Writes each passing pair of the block as query * kBlockRowCount + row, and returns their number. It needs
   // the layout [query][word]. A row's bias is only tolerance_factor times its tolerance, and must not exceed
   // kMaxThreshold.
-  size_t (*collect_pairs)(const CodeTest& test, QueryList list, uint32_t* pairs);
+  size_t (*collect_pairs)(const CodeTest& test, QueryList list, PrefetchList prefetches, uint32_t* pairs);
   // Works like filter_by_box for a test with cone coordinates, but divides the queries by their slack: their
   // tolerance plus the box's, less their squared distance in the cone. A query goes to the last list whose
   // minimum it reaches. `min_slacks` ascends from 0.

@@ -6,25 +6,29 @@
 
 namespace snapknn::kernel {
 
-// A group is the rows of one tile. A record is the mask of the rows of a group that pass with a query. No
-// branch depends on a single sum.
+// A group is the rows of one tile. Its products with a list of queries give a bitmap of the passing pairs, in
+// the layout [query][row]. No branch depends on a single sum.
 template <typename Isa>
 class PairCollector {
  public:
-  static size_t CollectPairs(const CodeTest& input, QueryList list, uint32_t* pairs) {
+  static size_t CollectPairs(const CodeTest& input, QueryList list, PrefetchList prefetches,
+                             uint32_t* pairs) {
     const CodeTest test = input;
+    const size_t tile_count = kBlockRowCount / kGroupRowCount * ((list.size - 1) / Isa::kTileSize + 1);
+    PrefetchQueue queue{prefetches.addresses, prefetches.addresses + prefetches.size,
+                        (prefetches.size + tile_count - 1) / tile_count};
     for (size_t index = 1; index < Isa::kTileSize; ++index)
       list.indices[list.size - 1 + index] = list.indices[list.size - 1];
     size_t pair_count = 0;
     Group group;
-    Records records;
+    uint64_t bitmap[kBitmapWordCount];
     for (size_t first_row = 0; first_row < kBlockRowCount; first_row += kGroupRowCount) {
       PrepareGroup(test, first_row, group);
-      for (size_t first = 0; first < list.size; first += kMaxRecordCount) {
-        const size_t count = list.size - first < kMaxRecordCount ? list.size - first : kMaxRecordCount;
+      for (size_t first = 0; first < list.size; first += kMaxQueryCount) {
+        const size_t count = list.size - first < kMaxQueryCount ? list.size - first : kMaxQueryCount;
         const QueryList queries{list.indices + first, count};
-        pair_count += ListPairs(queries, first_row, records, MultiplyGroup(test, group, queries, records),
-                                pairs + pair_count);
+        MultiplyGroup(test, group, queries, queue, reinterpret_cast<uint8_t*>(bitmap));
+        pair_count += ListPairs(queries, first_row, bitmap, pairs + pair_count);
       }
     }
     return pair_count;
@@ -36,7 +40,9 @@ class PairCollector {
   static constexpr size_t kLaneCount = sizeof(Ints) / sizeof(int32_t);
   static constexpr size_t kColumnCount = Isa::kTileColumnCount;
   static constexpr size_t kGroupRowCount = kColumnCount * kLaneCount;
-  static constexpr size_t kMaxRecordCount = 32 * Isa::kTileSize;
+  static constexpr size_t kMaxQueryCount = 32 * Isa::kTileSize;
+  static constexpr size_t kBitmapWordCount = kMaxQueryCount * kGroupRowCount / 64;
+  static_assert(kGroupRowCount % 8 == 0 && kMaxQueryCount * kGroupRowCount % 64 == 0);
 
   struct Group {
     Ints codes[kMaxPointWidth / kCodesPerWord][kColumnCount];
@@ -44,9 +50,11 @@ class PairCollector {
     Ints biases[kColumnCount];
   };
 
-  struct Records {
-    uint64_t masks[kMaxRecordCount];
-    uint32_t list_indices[kMaxRecordCount];
+  // A core stalls once its cache misses fill their queue, so each tile issues only a share of the prefetches.
+  struct PrefetchQueue {
+    const void* const* next;
+    const void* const* end;
+    size_t count_per_tile;
   };
 
   template <typename Vector>
@@ -81,11 +89,13 @@ class PairCollector {
     }
   }
 
-  // Returns the number of records.
-  [[gnu::noinline]] static size_t MultiplyGroup(const CodeTest& test, const Group& group, QueryList list,
-                                                Records& __restrict records) {
-    size_t record_count = 0;
+  // Writes the bitmap up to the end of the last tile.
+  [[gnu::noinline]] static void MultiplyGroup(const CodeTest& test, const Group& group, QueryList list,
+                                              PrefetchQueue& __restrict queue, uint8_t* __restrict bitmap) {
     for (size_t first = 0; first < list.size; first += Isa::kTileSize) {
+#pragma nounroll
+      for (size_t count = 0; count < queue.count_per_tile && queue.next != queue.end; ++count)
+        __builtin_prefetch(*queue.next++);
       const uint32_t* query_codes[Isa::kTileSize];
       Ints sums[Isa::kTileSize * kColumnCount];
 #pragma unroll
@@ -109,35 +119,48 @@ class PairCollector {
 #pragma unroll
       for (size_t query = 0; query < Isa::kTileSize; ++query) {
         const Ints threshold = test.query_thresholds[list.indices[first + query]] + Ints{};
-        uint64_t mask = 0;
+        // Columns that fill whole bytes are stored separately, which needs no shifts.
+        constexpr size_t kStoredColumnCount = kLaneCount < 8 ? kColumnCount : 1;
+        constexpr size_t kStoredBytes = kStoredColumnCount * kLaneCount / 8;
+        uint32_t mask = 0;
 #pragma unroll
         for (size_t column = 0; column < kColumnCount; ++column) {
           const Ints values = Isa::FinishSums(sums[query * kColumnCount + column], group.biases[column]);
-          mask |= uint64_t{Isa::CompareGreater(values, threshold)} << column * kLaneCount;
+          mask |= Isa::CompareGreater(values, threshold) << column % kStoredColumnCount * kLaneCount;
+          if ((column + 1) % kStoredColumnCount != 0) continue;
+          __builtin_memcpy(bitmap, &mask, kStoredBytes);
+          bitmap += kStoredBytes;
+          mask = 0;
         }
-        records.masks[record_count] = mask;
-        records.list_indices[record_count] = first + query;
-        record_count += mask != 0;
       }
     }
-    while (record_count > 0 && records.list_indices[record_count - 1] >= list.size) --record_count;
-    return record_count;
   }
 
-  // Each pass takes one pair of every record, and most records have only one.
-  [[gnu::always_inline]] static size_t ListPairs(QueryList list, size_t first_row, Records& records,
-                                                 size_t record_count, uint32_t* pairs) {
+  // Each pass takes one pair of every nonzero word, and most of those have only one. Overwrites `bitmap`.
+  [[gnu::always_inline]] static size_t ListPairs(QueryList list, size_t first_row, uint64_t* bitmap,
+                                                 uint32_t* pairs) {
+    const size_t bit_count = list.size * kGroupRowCount;
+    if (bit_count % 64 != 0) bitmap[bit_count / 64] &= (uint64_t{1} << bit_count % 64) - 1;
+    uint32_t first_bits[kBitmapWordCount];
+    size_t word_count = 0;
+    for (size_t first_bit = 0; first_bit < bit_count; first_bit += 64) {
+      const uint64_t word = bitmap[word_count] = bitmap[first_bit / 64];
+      first_bits[word_count] = first_bit;
+      word_count += word != 0;
+    }
     size_t pair_count = 0;
-    while (record_count > 0) {
-      const size_t count = record_count;
-      record_count = 0;
+    while (word_count > 0) {
+      const size_t count = word_count;
+      word_count = 0;
       for (size_t index = 0; index < count; ++index) {
-        const uint64_t mask = records.masks[index];
-        const uint32_t list_index = records.list_indices[index];
-        pairs[pair_count++] = list.indices[list_index] * kBlockRowCount + first_row + __builtin_ctzll(mask);
-        records.list_indices[record_count] = list_index;
-        records.masks[record_count] = mask & (mask - 1);
-        record_count += (mask & (mask - 1)) != 0;
+        const uint64_t word = bitmap[index];
+        const uint32_t first_bit = first_bits[index];
+        const uint32_t bit = first_bit + __builtin_ctzll(word);
+        pairs[pair_count++] =
+            list.indices[bit / kGroupRowCount] * kBlockRowCount + first_row + bit % kGroupRowCount;
+        first_bits[word_count] = first_bit;
+        bitmap[word_count] = word & (word - 1);
+        word_count += (word & (word - 1)) != 0;
       }
     }
     return pair_count;
