@@ -26,6 +26,28 @@ size_t FindLastRadiusDrop(std::span<const float> squared_radii) {
   return squared_radii.size();
 }
 
+// The order of the additions is fixed, so that every CPU gets the same result.
+[[gnu::target_clones("avx512f", "avx2", "default")]] float ComputeSquaredDistance(const float* left,
+                                                                                  const float* right,
+                                                                                  size_t width) {
+  using Floats [[gnu::vector_size(64), gnu::aligned(4)]] = float;
+  constexpr size_t kLaneCount = sizeof(Floats) / sizeof(float);
+  Floats sums{};
+  size_t axis = 0;
+  for (; axis + kLaneCount <= width; axis += kLaneCount) {
+    const Floats differences =
+        *reinterpret_cast<const Floats*>(left + axis) - *reinterpret_cast<const Floats*>(right + axis);
+    sums += differences * differences;
+  }
+  const auto halves = __builtin_shufflevector(sums, sums, 0, 1, 2, 3, 4, 5, 6, 7) +
+                      __builtin_shufflevector(sums, sums, 8, 9, 10, 11, 12, 13, 14, 15);
+  const auto quarters = __builtin_shufflevector(halves, halves, 0, 1, 2, 3) +
+                        __builtin_shufflevector(halves, halves, 4, 5, 6, 7);
+  float sum = (quarters[0] + quarters[2]) + (quarters[1] + quarters[3]);
+  for (; axis < width; ++axis) sum += (left[axis] - right[axis]) * (left[axis] - right[axis]);
+  return sum;
+}
+
 // Farthest-first traversal (Gonzalez) of the columns of a matrix.
 class FarthestFirstTraversal {
  public:
@@ -131,7 +153,7 @@ class FarthestFirstTraversal {
   }
 
   float MeasureDistance(size_t row, size_t center) const {
-    return (columns_.col(row) - centers_.col(center)).squaredNorm();
+    return ComputeSquaredDistance(columns_.col(row).data(), centers_.col(center).data(), columns_.rows());
   }
 
   const Eigen::MatrixXf columns_;

@@ -14,8 +14,10 @@ constexpr size_t kMedianRowCount = 63;
 // A rotation pays only in a large index, and costs the square of the dimension per row.
 constexpr size_t kMinRotationRowCount = 2048;
 constexpr size_t kRotationPanelWidth = 16;
-constexpr size_t kRotationRowCount = 3;  // Their sums fit in AVX2's registers.
-constexpr size_t kBatchRowCount = 8 * kRotationRowCount;
+// The sums of this many rows fit in the registers beside a panel of weights, without and with AVX-512.
+constexpr size_t kNarrowRotationRowCount = 2;
+constexpr size_t kWideRotationRowCount = 3;
+constexpr size_t kBatchRowCount = 4 * kNarrowRotationRowCount * kWideRotationRowCount;
 // A longer point could overflow float32 when it is squared.
 constexpr double kMaxSquaredLength = 1e24;
 
@@ -56,26 +58,36 @@ double EstimateMedian(size_t row_count, Getter get_value) {
   return SumSquares(values, dimension);
 }
 
-// Rounds up to a multiple of kRotationRowCount rows, which `values` must have.
-[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] void RotateRows(
-    const double* values, size_t row_count, size_t dimension, const double* rotation, size_t stride,
-    double* outputs) {
+template <size_t kRowCount>
+[[gnu::always_inline]] inline void RotateRowGroups(const double* values, size_t row_count, size_t dimension,
+                                                   const double* rotation, size_t stride, double* outputs) {
 #pragma clang fp contract(fast)
   using Panel [[gnu::vector_size(kRotationPanelWidth * sizeof(double)), gnu::aligned(8)]] = double;
   for (size_t output = 0; output < dimension; output += kRotationPanelWidth) {
     const auto* weights = reinterpret_cast<const Panel*>(rotation + output * dimension);
-    for (size_t first = 0; first < row_count; first += kRotationRowCount) {
-      Panel sums[kRotationRowCount] = {};
+    for (size_t first = 0; first < row_count; first += kRowCount) {
+      Panel sums[kRowCount] = {};
       for (size_t input = 0; input < dimension; ++input) {
 #pragma unroll
-        for (size_t row = 0; row < kRotationRowCount; ++row)
+        for (size_t row = 0; row < kRowCount; ++row)
           sums[row] += weights[input] * values[(first + row) * stride + input];
       }
 #pragma unroll
-      for (size_t row = 0; row < kRotationRowCount; ++row)
+      for (size_t row = 0; row < kRowCount; ++row)
         *reinterpret_cast<Panel*>(outputs + (first + row) * stride + output) = sums[row];
     }
   }
+}
+
+// Rounds up to a multiple of kNarrowRotationRowCount or kWideRotationRowCount rows, which `values` must have.
+[[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]] void RotateRows(
+    const double* values, size_t row_count, size_t dimension, const double* rotation, size_t stride,
+    double* outputs) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx512f"))
+    return RotateRowGroups<kWideRotationRowCount>(values, row_count, dimension, rotation, stride, outputs);
+#endif
+  RotateRowGroups<kNarrowRotationRowCount>(values, row_count, dimension, rotation, stride, outputs);
 }
 
 [[gnu::target_clones("avx512f", "avx2", "default")]] void NarrowRow(const double* values, size_t count,
