@@ -17,6 +17,11 @@ struct IndexTuning {
   size_t min_cone_count = 256;
   double max_box_fraction_for_cones = 0.5;
   double min_cone_cosine = 0.66;
+  // The queries that reach a leaf of a cone are divided by their slack if there are at least this many.
+  size_t min_classified_query_count = 768;
+  // The estimated cost of a cascade with the tail bound (index/cone_chunk.h) is multiplied by this positive
+  // factor.
+  float tail_bound_cost_factor = 1;
   // The index is fitted again once the insertions since its last fit reach this multiple of its rows.
   double max_turnover = 8;
   // A refit takes about as long per row as scanning this many pairs. An index tests whether its axes need

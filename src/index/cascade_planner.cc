@@ -95,6 +95,9 @@ void CascadePlanner::AddSample(const kernel::LevelValues& pass_rates,
                     query_cost + kTailQueryCost, find_route(level, mean_tail_pass_rates_[level]));
     }
   }
+  Plan& tail_plan = plans_[static_cast<size_t>(BlockFilter::kTailBound)];
+  tail_plan.call_cost *= tail_bound_cost_factor_;
+  tail_plan.query_cost *= tail_bound_cost_factor_;
 }
 
 }  // namespace snapknn::index

@@ -7,6 +7,7 @@
 #include <limits>
 #include <optional>
 
+#include "base/index_tuning.h"
 #include "kernel/quantize.h"
 
 namespace snapknn::index {
@@ -24,8 +25,10 @@ enum class BlockFilter : uint8_t {
 
 class CascadePlanner {
  public:
-  CascadePlanner(kernel::PointShape shape, const kernel::FilterKernel& kernel)
-      : shape_(shape), has_tiles_(kernel.filter_block_by_tiles != nullptr) {}
+  CascadePlanner(kernel::PointShape shape, const kernel::FilterKernel& kernel, const IndexTuning& tuning)
+      : shape_(shape),
+        has_tiles_(kernel.filter_block_by_tiles != nullptr),
+        tail_bound_cost_factor_(tuning.tail_bound_cost_factor) {}
 
   // Returns the cheapest filter for a block that `query_count` queries reach. It needs a sample.
   BlockFilter ChooseFilter(size_t query_count) const {
@@ -56,6 +59,7 @@ class CascadePlanner {
 
   kernel::PointShape shape_;
   bool has_tiles_;
+  float tail_bound_cost_factor_;
   std::array<Plan, 3> plans_;  // The index is a BlockFilter.
   kernel::LevelValues mean_pass_rates_ = {};
   kernel::LevelValues mean_tail_pass_rates_ = {};

@@ -48,14 +48,15 @@ size_t DivideEvenly(size_t count, size_t max_part_size) {
 CellScanner::CellScanner(const CodeGeneration& codes, const QueryPoints& batch, View view,
                          CandidateSink& sink, std::stop_token stop)
     : kernel_(codes.GetKernel()),
+      tuning_(codes.GetTuning()),
       shape_(codes.GetTransform().GetShape()),
       batch_(batch),
       view_(view),
       sink_(sink),
       stop_(std::move(stop)),
-      main_planner_(shape_, kernel_),
-      sample_planner_(shape_, kernel_),
-      cone_planner_(shape_, kernel_),
+      main_planner_(shape_, kernel_, tuning_),
+      sample_planner_(shape_, kernel_, tuning_),
+      cone_planner_(shape_, kernel_, tuning_),
       chunk_(codes.GetTransform(), kernel_, batch),
       tag_tester_(sink.CreateTagTester()),
       block_list_(chunk_.GetCapacity()),
@@ -219,10 +220,10 @@ std::span<const CellScanner::PlannedList> CellScanner::SelectBlockQueries(const 
   // If a box has rejected none of many queries, the next ones are unlikely to pay for their tests.
   constexpr size_t kMinQueryCount = 256;
   constexpr size_t kSkippedBoxCount = 7;
-  constexpr size_t kMinClassifiedCount = 768;
   planned_lists_.clear();
   // A tile product costs the same for any prefix.
-  if (is_in_cone_ && test.query_count >= kMinClassifiedCount && kernel_.filter_block_by_tiles == nullptr) {
+  if (is_in_cone_ && test.query_count >= tuning_.min_classified_query_count &&
+      kernel_.filter_block_by_tiles == nullptr) {
     ClassifyBlockQueries(block, test);
     return planned_lists_;
   }
@@ -241,7 +242,7 @@ void CellScanner::ClassifyBlockQueries(const CodeBlock& block, const kernel::Box
   constexpr size_t kClassCount = kMinSlacks.size();
   if (slack_planners_.empty()) {
     CountProbe("queries_classified_by_slack");
-    slack_planners_.assign(kClassCount, {shape_, kernel_});
+    slack_planners_.assign(kClassCount, {shape_, kernel_, tuning_});
     slack_lists_.resize(kClassCount * chunk_.GetCapacity());
   }
   float min_slacks[kClassCount];

@@ -86,6 +86,7 @@ class CellScanner {
   void SendCandidates(const CodeBlock& block, size_t strip, kernel::QueryList list);
 
   const kernel::FilterKernel& kernel_;
+  const IndexTuning& tuning_;
   const kernel::PointShape shape_;
   const QueryPoints& batch_;
   const View view_;

@@ -36,6 +36,7 @@ class CodeGeneration {
 
   Space GetSpace() const { return options_.space; }
   const kernel::FilterKernel& GetKernel() const { return *options_.kernel; }
+  const IndexTuning& GetTuning() const { return options_.tuning; }
   const CoordinateTransform& GetTransform() const { return transform_; }
   const CellSet& GetCellSet() const { return cell_set_; }
   size_t CountRows() const;

@@ -91,6 +91,16 @@ Tuning DrawTuning(Random& random) {
                   .max_turnover = 0.5,
                   .migrated_rows_per_thread = tuning.searches_per_round,
                   .min_queries_per_sphere = 4};
+  // In these seeds, any index with 8 rows in its background cell gets cones, and most of their blocks use the
+  // tail bound.
+  if (tuning.token_run_size == 4) {
+    tuning.index.rows_per_cone = 8;
+    tuning.index.min_cone_count = 1;
+    tuning.index.max_box_fraction_for_cones = 1;
+    tuning.index.min_cone_cosine = -1;
+    tuning.index.min_classified_query_count = 8;
+    tuning.index.tail_bound_cost_factor = 0.1F;
+  }
   tuning.peer_read_bytes = tuning.round_buffer_bytes / 20;
   tuning.min_search_call_bytes = 16;
   tuning.speed_test_hash_count = 1;
