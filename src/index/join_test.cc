@@ -165,10 +165,17 @@ TEST_P(JoinTest, EqualsBruteForceInCones) {
     CheckJoin({dimension, metric}, static_cast<Shape>(shape), 300, 300, ++seed, CreateConeTuning(8), 100);
   }
   // Enough queries in both directions for classes of slack, and few enough cones for full blocks.
-  CheckJoin({64, metric}, static_cast<Shape>(shape), 1700, 1700, ++seed, CreateConeTuning(32), 60);
+  const auto check_large_join = [&] {
+    CheckJoin({64, metric}, static_cast<Shape>(shape), 1700, 1700, ++seed, CreateConeTuning(32), 60);
+  };
+  check_large_join();
   EXPECT_GT(GetProbeCounts()["cones_trained"], initial_counts["cones_trained"]);
   // The margins of these shapes may be so wide that the planner never prefers the tail bound.
   if (shape == kSubnormal || shape == kLargeOffset || shape == kUnevenNorms) return;
+  // For kBurst, it prefers that bound only with some seeds, which depend on the CPU's kernels and rounding.
+  for (int attempt = 0; attempt < 4 && GetProbeCounts()["tail_bound"] == initial_counts["tail_bound"];
+       ++attempt)
+    check_large_join();
   for (const char* probe : {"queries_classified_by_slack", "tail_bound"})
     EXPECT_GT(GetProbeCounts()[probe], initial_counts[probe]) << probe;
 }
