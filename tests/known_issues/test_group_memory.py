@@ -5,7 +5,7 @@ import pytest
 
 from tests.known_issues.expected_failure import check_peak_memory, expect_failure
 from tests.known_issues.loads import TopicGenerator
-from tests.regression.test_memory_capacity import DIMENSION, SMALL_LIMIT_MB
+from tests.regression.test_memory_capacity import DIMENSION, SMALL_LIMIT_MB, insert_unless_full
 
 
 @pytest.mark.slow
@@ -18,9 +18,13 @@ def test_users_of_one_topic_stay_within_the_limit(start_limited_cluster):
     client.upsert_users(np.arange(100_000), generator.generate_vectors(100_000, spread=0.1))
     client.take_snapshot()
     generator.centers[0] += 0.3
+    connection = cluster.connect()
     for first_id in range(100_000, 740_000, 20_000):
-        client.upsert_users(first_id + np.arange(20_000), generator.generate_vectors(20_000, 0, spread=0.1))
+        vectors = generator.generate_vectors(20_000, 0, spread=0.1)
+        if not insert_unless_full(connection, "user", first_id, vectors):
+            break
     client.take_snapshot()
+    assert client.get_status()["memory_capacity_used"] > 0.9
     for node in cluster.list_processes("node"):
         check_peak_memory(node, SMALL_LIMIT_MB)
 

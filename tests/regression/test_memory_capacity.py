@@ -15,23 +15,27 @@ DIMENSION = 256
 SMALL_LIMIT_MB = 100
 
 
-def insert_until_full(cluster, kind, max_count, batch_size):
-    """Inserts rows of `kind` until there are `max_count` of them, or the memory capacity refuses a batch."""
-    client, generator = cluster.connect(), TopicGenerator(DIMENSION)
+def insert_unless_full(client, kind, first_id, vectors):
+    """Inserts rows of `kind` with consecutive IDs. Returns False if the memory capacity refuses them."""
+    write = Write(**{f"{kind}_ids": first_id + np.arange(len(vectors)), f"{kind}_vectors": vectors})
 
-    def try_insert(write, token):
+    def try_insert():
         try:
-            client.send_write(write, token)
+            client.send_write(write, f"{kind}-{first_id}")
         except redis.ResponseError as error:
             if "not enough memory" not in str(error):
                 raise
             return False
         return True
 
+    return call_with_retries(try_insert)
+
+
+def insert_until_full(cluster, kind, max_count, batch_size):
+    """Inserts rows of `kind` until there are `max_count` of them, or the memory capacity refuses a batch."""
+    client, generator = cluster.connect(), TopicGenerator(DIMENSION)
     for first_id in range(0, max_count, batch_size):
-        ids, vectors = first_id + np.arange(batch_size), generator.generate_vectors(batch_size)
-        write, token = Write(**{f"{kind}_ids": ids, f"{kind}_vectors": vectors}), f"{kind}-{first_id}"
-        if not call_with_retries(lambda write=write, token=token: try_insert(write, token)):
+        if not insert_unless_full(client, kind, first_id, generator.generate_vectors(batch_size)):
             return
 
 
