@@ -15,3 +15,7 @@ Admitting items while balls are unbounded was rejected, because it leaves the me
 **Cost.** That snapshot waits for a replan, and new items reach more nodes until their growth causes the next one.
 
 That test then failed now and then, for [another cause](pinned-spilled-messages.md).
+
+It failed once more in four runs, with a plan of two regions. By the model those copies fitted, but the gauge also counts the fullest node's overhead, and stayed above 1 for 120 s without a replan.
+Once half of the plan's items are gone, the copies must now fit beside that overhead (`CapacityTest.BallsThatRemovalsHaveWidenedMustFitBesideTheOverhead`). Counting it always was rejected:
+any load that ends slightly above the capacity would then stop the rounds for a replan. The cause is inferred from the log and the arithmetic, since that plan did not recur.

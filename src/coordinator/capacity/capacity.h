@@ -105,6 +105,9 @@ class Capacity {
                                   uint64_t other_limit_bytes) const;
   uint64_t GetMinHolderMemoryLimit() const;
 
+  // Returns whether `rows` need a plan with fewer copies of the balls.
+  bool DoRowsExceedMemory(const RowBytes& rows) const;
+
   // Names the resource that has no room for `backlog`, and the remedy. The result is empty if all have room.
   std::string DescribeShortage(const Resources& resources, const Backlog& backlog,
                                const ClusterLoad& load) const;

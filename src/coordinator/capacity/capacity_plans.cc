@@ -13,6 +13,17 @@ double Capacity::EstimateSpareMemory() const {
   return resources_.usable_memory_bytes / 2 - rows.required_memory - rows.spillable_memory;
 }
 
+// The overhead can take any load slightly above the capacity, which is no reason to give up regions. But once
+// removals have widened the balls, only new items shrink them again, and a full cluster refuses those.
+bool Capacity::DoRowsExceedMemory(const RowBytes& rows) const {
+  const bool were_items_removed =
+      2 * state_.head.totals().item_count() < state_.topology->GetPlacement().plan().item_count();
+  if (!were_items_removed) return rows.required_memory >= resources_.usable_memory_bytes;
+  ClusterLoad load = model_.EstimateFutureLoad({});
+  load.rows = rows;
+  return model_.GetMemoryDemand(resources_, load).IsShort();
+}
+
 double Capacity::ComputeMaxBallCopies() const {
   if (resources_.node_count == 0) return std::numeric_limits<double>::infinity();
   // A further index and the buffers of the move take about this much per node, whatever the limit is.
@@ -23,7 +34,7 @@ double Capacity::ComputeMaxBallCopies() const {
                model_.SumOverheadBytes(resources_, model_.EstimateFutureLoad({})));
   const auto do_copies_fit = [&](double ball_copies) {
     const RowBytes rows = model_.EstimateFutureBytes({}, ball_copies);
-    if (rows.required_memory >= resources_.usable_memory_bytes) return false;
+    if (DoRowsExceedMemory(rows)) return false;
     if (ball_copies <= model_.EstimateBallCopies()) return true;
     return rows.required_memory + reserved_bytes < resources_.usable_memory_bytes &&
            model_.EstimatePeakBytes(resources_, rows) < kUsableDiskFraction * resources_.disk_bytes;
@@ -38,7 +49,7 @@ bool Capacity::DoBallCopiesExceedMemory() const {
   constexpr double kMinBallCopies = 1.1;
   const double ball_copies = model_.EstimateBallCopies();
   return resources_.node_count > 0 && ball_copies > kMinBallCopies &&
-         model_.EstimateFutureBytes({}, ball_copies).required_memory >= resources_.usable_memory_bytes;
+         DoRowsExceedMemory(model_.EstimateFutureBytes({}, ball_copies));
 }
 
 double Capacity::ComputeMaxPartitionRows(double tolerance_share) const {

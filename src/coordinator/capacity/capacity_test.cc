@@ -536,6 +536,20 @@ TEST_F(CapacityTest, BallsWithoutItemsGetAsFewCopiesAsFit) {
   EXPECT_LT(RecordAndDescribe(1min).memory_capacity_used(), 1);
 }
 
+TEST_F(CapacityTest, BallsThatRemovalsHaveWidenedMustFitBesideTheOverhead) {
+  const auto store_rows = [&](uint64_t item_count, double ball_copies, Duration time) {
+    StoreRows(item_count, 1'400'000, ball_copies);
+    AddRequiredMemory(0, 220 * kMegabyte);
+    return RecordAndDescribe(time).memory_capacity_used();
+  };
+  EditPlacement([](pb::Placement& placement) { placement.mutable_plan()->set_item_count(1000); });
+  EXPECT_GT(store_rows(1000, 2, 0s), 1);
+  EXPECT_FALSE(capacity_.DoBallCopiesExceedMemory());
+  EXPECT_GT(store_rows(100, 2, 1min), 1);
+  EXPECT_TRUE(capacity_.DoBallCopiesExceedMemory());
+  EXPECT_LT(store_rows(100, capacity_.ComputeMaxBallCopies(), 2min), 1);
+}
+
 TEST_F(CapacityTest, NewCoordinatorAdmitsNothingWithoutTheUsage) {
   StoreRows(CountItems(1.1));
   std::vector<pb::NodeStatus> reports;
