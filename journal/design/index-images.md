@@ -64,6 +64,18 @@ Images are outside the admission, so a cluster that an earlier release admitted 
 Mostly items, or much memory and many nodes, give a higher fill at the capacity. Such clusters lose their standby images below a `disk_capacity_used` of 1, and then rebuild a lost node's partitions.
 Reserving the images would cost 3.2 KB per user, and make a cluster above 90% of its capacity refuse writes after an upgrade.
 
+These are single runs on eight nodes of 1 GB and a busy machine. Each restarted without images at the given share, and then lost a node. At this size a rebuild is short, so every lag was the detection's 2.8 to 3.0 s.
+
+| Users; items | `disk_capacity_used` | `image_capacity_used` | Partitions without a standby image | The same in 0.7.0 | Rebuild, s |
+|---|---|---|---|---|---|
+| 40,000; 270,000 | 0.90 | 0.68 | 0 | Not run | 0 |
+| | 0.99 | 0.76 | 0 | Not run | 0 |
+| 2,000; 400,000 | 0.75 | 0.89 | 0 | 255 | 0 |
+| | 0.85 | 0.98 | 124 | 979 | 0 |
+| | 0.99 | 1.16 | 957 | Not run | 0.09 |
+
+The gauge assumes equal shares, so a node with a larger one loses images slightly below 1. `problems` reports that.
+
 ## What went wrong
 
 - The first version logged a round in a job before each of the two steps. With slow jobs, the simulation paced a steady load. The log now runs beside the steps.
