@@ -87,3 +87,6 @@ Rounds without snapshots no longer fill a cluster with garbage, and `small_disks
 | Slow the rounds down to the compactions' rate | That is the same wait under another name |
 | Let a round use the compaction's room | A cluster could then fill up for good, which the [proof](disk-admission.md#proof) excludes |
 | Refuse removals while obsolete rows are pending | It breaks a stronger promise |
+
+In that test, on three busy nodes at 0.95 with a failure timeout of 20 s, three snapshots waited for 25 to 46 s in all with release 0.7.0 (five runs), and for 29 to 46 s since (six runs).
+The data has about 30 MB, so the time is probably that of the heartbeats, which carry the deletions and report the free space.
