@@ -82,7 +82,27 @@ Deciding from the joins' own pass rates was rejected without being built. A node
 | `separated`, slice 0.03 | 1.15, 1.08, 1.03 | 1.13, 1.13, 1.16 | 0.96 |
 
 The last four get no cones, and scan the same pairs. Their loss did not repeat side by side on the busy machine, where `overlapping` with `avx2` took 16.5 before and 15.7 after. But a layout that was chosen at run time had
-added 23 instructions, 10 of them on the stack, to each tile of the `avx2` loop. Each layout now has its own instance, which removes them. That was not timed again.
+added 23 instructions, 10 of them on the stack, to each tile of the `avx2` loop. Each layout now has its own instance, which removes them.
+
+## Side by side with AVX2
+
+Both variants ran at the same time on the same cores of a busy Zen 4, three times, with AVX-512 hidden from all code. The checksums were equal. For data without cones, the baseline is the commit before cones.
+For `flat`, it is the same binary without them, and each phase had 4,096 queries, whose time is scaled to a snapshot.
+
+| Core-seconds, on 12 nodes | Without cones | Now | Gain |
+|---|---|---|---|
+| `flat`, slice 0.1: match | 94, 103, 96 | 76, 67, 74 | 1.23, 1.55, 1.31 |
+| Its searches | 113, 117, 120 | 57, 52, 58 | 1.99, 2.23, 2.06 |
+| Both | 207, 220, 216 | 133, 119, 132 | 1.56, 1.85, 1.64 |
+| `overlapping`, slice 0.015 | 9.54, 9.62, 8.87 | 9.18, 9.43, 8.52 | 1.02 to 1.04 |
+| `isotropic`, slice 0.002 | 8.03, 8.51, 9.55 | 8.09, 8.53, 9.56 | 0.99 to 1.00 |
+
+So the loss on other data is gone. The sum on `flat` misses 1.7 times because of the match, which still scans 73% of its pairs. [Other settings](steady-join-time.md) did not help.
+
+## In the simulation
+
+A third of the seeds give cones to any index with 8 rows. That alone reached the classes of slack in 1 of 60 seeds and the tail bound in none, since the planner never prefers it with at most 13 dimensions.
+With two more thresholds in `IndexTuning`, 28 and 37 of 100 seeds reach them. The choice follows an existing draw, so every seed keeps its scenario.
 
 ## What remains
 
