@@ -23,7 +23,7 @@ load moves a single run by more than these changes do. In that run of 0.7.0, the
 
 ## A fan beside the limit
 
-Profiles of `three`, in µs per fan, from 1.5 s before the first scan until the checkpoints have ended. They include about 4 µs of steady work.
+Profiles of `three`, in µs per fan, from 1.5 s before the first scan until the checkpoints have ended. They include 6 to 8 µs of steady work.
 
 | Part | VNNI, release 0.7.0 | AVX2, before the bitmap below |
 |---|---|---|
@@ -90,7 +90,7 @@ None was kept. The best saves about 0.6 core-seconds by arithmetic, which the ru
 
 ## What stands in the way of twice the limit
 
-Twice the limit is 38 µs with VNNI. The search alone takes 21 to 25, and is mostly at the rate of the multiplier. Most of the gap is the operating system's handling of a delta: it is written twice in user space, sent twice,
+Twice the limit is 38 µs with VNNI. The search alone takes 21 to 25, and is mostly at the rate of the multiplier. About half of the gap to the limit is the operating system's, mostly for a delta: it is written twice in user space, sent twice,
 written through the page cache three times and read once, mostly in fresh pages. A pool of huge pages for messages and segments, counted as required memory, and direct I/O for segments would remove much of that. Neither was built.
 
 With AVX2, the bare products take 1.2 s per node. A burst's round also starts 0.5 s after its last request, so that it gets all parts.
