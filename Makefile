@@ -106,7 +106,7 @@ test: dependencies test-unit ## Run the unit, simulation, integration and fault 
 	$(PYTHON) $(PARALLEL_PYTEST) -m 'not slow' $(LOAD_TEST_DIRECTORIES:%=--ignore=%)
 
 test-regression: dependencies build ## Run the real-process tests of fixed bugs and of known issues
-	cmake --build build/release --parallel $(BUILD_JOBS) --target fault_shim simulate
+	cmake --build build/release --parallel $(BUILD_JOBS) --target fault_shim simulate scenarios_test
 	$(PYTHON) $(PARALLEL_PYTEST) -m 'not slow' $(LOAD_TEST_DIRECTORIES)
 
 test-slow: dependencies build ## Run the tests that take minutes, many nodes or a large load

@@ -671,6 +671,8 @@ TEST_P(SmallDisksRandomTest, NoAdmittedHistoryStopsSnapshots) {
 
 // With seed 36, obsolete rows have taken the room for the failure domain that is lost.
 INSTANTIATE_TEST_SUITE_P(Seeds, SmallDisksRandomTest, testing::Values(0, 1, 2, 9, 36));
+// tests/known_issues/test_repeated_round.py runs this seed as an expected failure.
+INSTANTIATE_TEST_SUITE_P(DISABLED_KnownIssue, SmallDisksRandomTest, testing::Values(93));
 
 class SmallDisksErasureTest : public SmallDisksTest {
  protected:
