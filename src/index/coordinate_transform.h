@@ -48,8 +48,9 @@ class CoordinateTransform {
  public:
   // Every tolerance includes this term, which covers underflows.
   static constexpr double kMinTolerance = 1e-20;
-  // This is the smallest tolerance. A scan gives it to a row or a query that needs no further candidates.
-  static constexpr float kEmptyTolerance = -1e30F;
+  // A scan gives this tolerance to a row or a query that needs no further candidates, and may then skip it.
+  // It is below every computed tolerance, because even a ball with the smallest one can contain an outlier.
+  static constexpr float kEmptyTolerance = -1.01e30F;
   // Every tolerance also includes this fraction of its point's squared length, for storing it in float32.
   static constexpr float kPointRoundingBound = 0x1p-24F;
 
@@ -109,6 +110,7 @@ class CoordinateTransform {
 
   static constexpr double kMaxTolerance = 1e300;
   static constexpr double kMaxFloatTolerance = 1e30;
+  static_assert(kEmptyTolerance < static_cast<float>(-kMaxFloatTolerance));
   // Bounds the relative error of everything that is computed in float64, the canonical score included.
   static constexpr double kScoreRoundingBound = 1e-12;
 
