@@ -31,7 +31,7 @@ from tests.fault.recording_client import (
 )
 from tests.fault.security import Security
 from tests.fault.write_source import WriteSource, convert_indices_to_ids
-from tests.support.client import MAX_LOOKUP_USER_COUNT, call_with_retries
+from tests.support.client import MAX_LOOKUP_USER_COUNT, call_with_retries, wait_until
 from tests.support.write import Write
 
 DEFAULT_USER_COUNT = 1400
@@ -342,6 +342,8 @@ class Load:
 
 def read_settings(endpoints: list[str], security: Security) -> Settings:
     client = security.create_client(endpoints[0], FINAL_TIMEOUT_S)
+    # Until its first placement, a cluster reports no shard_count and no shard_hash.
+    wait_until(lambda: call_with_retries(client.get_status)["shard_count"], "the cluster has shards")
     status = call_with_retries(client.get_status)
     record = call_with_retries(client.get_record)
     if record["user_count"] or record["item_count"]:
