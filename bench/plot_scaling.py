@@ -1,7 +1,7 @@
-"""Draws the figures of docs/scaling.md from the reports of bench/run_scaling.py.
+"""Draws charts from the reports of bench/run_scaling.py.
 
     micromamba create -y -p build/plot -c conda-forge matplotlib-base
-    build/plot/bin/python bench/plot_scaling.py build/scaling docs/images
+    build/plot/bin/python bench/plot_scaling.py build/scaling build/scaling
 
 A point whose report is missing is left out.
 """

@@ -1,4 +1,4 @@
-"""Runs the experiments of docs/scaling.md on local clusters, and saves one `snapknn bench` report for each.
+"""Runs scaling and storm experiments on local clusters, and saves one `snapknn bench` report for each.
 
     python3 bench/run_scaling.py build/scaling 'storm-viral*' 'scale-*-64'
 

@@ -40,7 +40,7 @@ A node now drops its readers when the GC generation advances, which the coordina
 
 ## Measurements
 
-[Scaling](../../docs/scaling.md#an-old-cluster) has the results of `coordinator_benchmark`. It found these faults in the first version:
+[Earlier figures](earlier-figures.md#an-old-cluster) has the results of `coordinator_benchmark`. It found these faults in the first version:
 
 | Finding | Change |
 |---|---|

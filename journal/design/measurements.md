@@ -121,7 +121,7 @@ What got worse: resident memory, from 6.6 to 6.8 GB to 8.0 to 8.9 GB. The lag on
 ## Scheduled snapshots at slices 0.01 and 0.02: commit 7b2b705
 
 The AVX2 machine again. An `overlapping` run takes 9 to 11 minutes, so each setting ran **once**, and no older commit alternated
-with it. The 30 s runs had `--warmup-snapshots 0`. The figures are in [docs/performance.md](../../docs/performance.md).
+with it. The 30 s runs had `--warmup-snapshots 0`. The figures are in [earlier-figures.md](earlier-figures.md).
 
 | Phase, ms per snapshot | match | search | merge | publish | finish | prepare |
 |---|---|---|---|---|---|---|
@@ -138,7 +138,7 @@ with it. The 30 s runs had `--warmup-snapshots 0`. The figures are in [docs/perf
 
 ## Slice 0.01 on an idle machine: commit b73ddea
 
-The figures are in [docs/performance.md](../../docs/performance.md). Since 1b47e4b, the join had gained about 12% on one core and the merge a third,
+The figures are in [earlier-figures.md](earlier-figures.md). Since 1b47e4b, the join had gained about 12% on one core and the merge a third,
 so I expected 42 core-seconds on `overlapping` and 8.5 on `separated`. The runs gave 49.9 and 10.9, against 51.5 and 10.8 before: **no gain beyond
 the noise**. On the AVX2 machine, three alternating runs against a20d780 agree: 31.0 against 32.6 core-seconds for `cosine`, 30.5 against 31.5 for
 `inner_product`, 57.5 against 59.0 at 128 dimensions, and no difference on GloVe.

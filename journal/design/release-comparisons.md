@@ -1,6 +1,6 @@
 # Comparisons of earlier releases
 
-[docs/performance.md](../../docs/performance.md) compares the two newest releases. This page keeps the earlier figures.
+[docs/performance.md](../../docs/performance.md) has the current comparison, and [earlier-figures.md](earlier-figures.md) that of 0.5.1 and 0.6.0.
 
 ## Releases 0.3.0 and 0.5.1
 
