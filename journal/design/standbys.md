@@ -71,7 +71,7 @@ Reading its lists on all threads gained too little to keep (`bench/alternatives/
 It may pay with a cold disk, which was not measured.
 
 Only separate machines can answer whether the lag stays below 5 s at the largest admitted load, when a destroyed machine closes no connection and the images come from cold disks. Two runs answered it: 3.2 s at 75% of the disk capacity and 3.4 s at 91%, of which the recovery phase took 29 and 63 ms and no rebuild ran
-([figures](../../docs/performance.md#faulty-nodes)). The second load was extrapolated from the first to 97% on 12 nodes, but filled them at 98% of its users, so a 13th node was added before the join.
+([figures](earlier-figures.md#faulty-nodes)). The second load was extrapolated from the first to 97% on 12 nodes, but filled them at 98% of its users, so a 13th node was added before the join.
 The machines had 8 GiB each and had written the images minutes earlier, so some of them may have come from the page cache.
 
 Without standbys, on builds up to release 0.3.0:
