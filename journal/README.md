@@ -16,6 +16,7 @@
 - [A fan's edit without postings](design/burst-lists.md)
 - [One round per burst](design/burst-pacing.md)
 - [A flat scan for a burst's fans](design/burst-search.md)
+- [Where the time of a burst goes](design/burst-time.md)
 - [Change records as bitmaps](design/change-record-bitmaps.md)
 - [The time of CI](design/ci-time.md)
 - [Principal components per cluster](design/cluster-rotation.md)
@@ -29,7 +30,9 @@
 - [Pack old deltas into runs, and slice the coordinator's work](design/delta-runs.md)
 - [The code against what it relies on](design/dependencies.md)
 - [Admission by the lists' budgets](design/disk-admission.md)
+- [Background work and due rounds](design/due-rounds-first.md)
 - [Make every round's delta durable, instead of replaying the log](design/durable-deltas.md)
+- [Figures of releases up to 0.7.0](design/earlier-figures.md)
 - [Shards on the row cache](design/engine-rows.md)
 - [Erase deleted users by compacting shards](design/erasure.md)
 - [A stopping node hands over first](design/evacuation.md)
@@ -87,11 +90,13 @@
 - [Directories that show the design](design/source-layout.md)
 - [Sparse users: resident copies or a separate group](design/sparse-users.md)
 - [Standby shards and standby owners](design/standbys.md)
+- [Where the time of a steady snapshot goes](design/steady-join-time.md)
 - [Searches split by subtree](design/subtree-search.md)
 - [Importing tables](design/table-import.md)
 - [Removed IDs: a broadcast against targeted messages](design/targeted-removals.md)
 - [A tenth of the full size](design/tenth-size.md)
 - [1,000 nodes: what grew faster than the work](design/thousand-nodes.md)
+- [Where the time goes at full size](design/time-breakdown.md)
 - [Unread columns are judged by name, and files by their rows](design/unread-columns.md)
 - [Check histories of real processes against brute force](design/verification.md)
 - [Viral topic: hot items instead of omitted ranges](design/viral-topic.md)
@@ -155,6 +160,7 @@
 - [The records of KNN.CHANGES took the rounds' room](fixes/disk/change-records-fill-disks.md)
 - [Deltas grow without snapshots](fixes/disk/deltas-without-snapshots.md)
 - [A drain beside a quarantined small disk stopped inserts](fixes/disk/drain-beside-a-small-disk.md)
+- [The round gate overrated or ignored free space with three failure domains](fixes/disk/free-space-with-failure-domains.md)
 - [Full disks stopped all snapshots](fixes/disk/full-disks-stop-snapshots.md)
 - [Garbage collection discarded a plan](fixes/disk/gc-discards-plans.md)
 - [A growing cluster stopped at its one small disk](fixes/disk/growth-stops-at-a-small-disk.md)
@@ -186,6 +192,7 @@
 - [Faulty nodes that pass the tests by chance](fixes/health/packet-loss.md)
 - [Rolling updates did not wait for lost copies](fixes/health/readiness-before-repair.md)
 - [The snapshot age stood still without a majority](fixes/health/snapshot-age-without-majority.md)
+- [A sort by the heartbeats' delay crashed the coordinator](fixes/health/sort-by-a-changing-key.md)
 - [Clocks that were wrong one at a time expired all items](fixes/health/stale-clock-readings.md)
 - [Tests passed although a node had crashed](fixes/health/unnoticed-crashes.md)
 
@@ -222,6 +229,7 @@
 - [Rows of unfinished jobs were imported](fixes/import/import-unfinished-jobs.md)
 - [Unread Parquet columns exceeded the import's memory bound](fixes/import/import-unread-columns.md)
 - [Two inputs whose meaning no program can decide](fixes/import/inherently-ambiguous-input.md)
+- [Labels from PostgreSQL's text format kept its escapes](fixes/import/labels-in-postgresql-text.md)
 - [Columns of times without a zone](fixes/import/time-columns-without-a-zone.md)
 
 ## fixes/kafka
@@ -236,7 +244,7 @@
 - [A time for "never" hid the end times of its list](fixes/kafka/kafka-never-hid-end-times.md)
 - [A seek made the Kafka example skip messages](fixes/kafka/kafka-seek-discarded-messages.md)
 - [The Kafka example stalled behind a slow broker](fixes/kafka/kafka-slow-broker.md)
-- [The Kafka example cannot start if the brokers take over 10 s per reply (open)](fixes/kafka/kafka-start-with-slow-broker.md)
+- [The Kafka example could not start if the brokers took over 10 s per reply](fixes/kafka/kafka-start-with-slow-broker.md)
 - [The Kafka example dropped a tombstone before an insert](fixes/kafka/kafka-tombstone-before-insert.md)
 - [The Kafka example misjudged values with a type key](fixes/kafka/kafka-typed-values.md)
 - [The Kafka example exited in `get_watermark_offsets`](fixes/kafka/kafka-watermarks-during-an-outage.md)
@@ -258,7 +266,7 @@
 ## fixes/lookups
 
 - [A first lookup after an old record](fixes/lookups/first-lookup-after-an-old-record.md)
-- [A hung disk fails forwarded lookups of resident lists (open)](fixes/lookups/hung-disk-blocks-resident-lookups.md)
+- [A hung disk fails forwarded lookups of resident lists](fixes/lookups/hung-disk-blocks-resident-lookups.md)
 - [Lookups on a node with a hung disk grew its memory without a bound](fixes/lookups/hung-disk-lookup-backlog.md)
 - [Two failovers forgot a read lease](fixes/lookups/inherited-read-leases.md)
 - [Lookups never returned to the read lease](fixes/lookups/lease-convoy.md)
@@ -288,7 +296,7 @@
 - [Parsing text took several times its size](fixes/memory/json-parser-memory.md)
 - [Very large sets of exclusions exceed the memory limit](fixes/memory/large-exclusion-sets.md)
 - [A late memory check let a node exceed its limit](fixes/memory/late-memory-check.md)
-- [A small member gets no shards after the data has shrunk (open)](fixes/memory/member-keeps-lacking-memory.md)
+- [A small member gets no shards after the data has shrunk](fixes/memory/member-keeps-lacking-memory.md)
 - [Many shards per node exceeded the memory limit](fixes/memory/memory-of-many-shards.md)
 - [One filled disk stopped all inserts](fixes/memory/one-undersized-node-stops-inserts.md)
 - [The health check passed while one node held all shards](fixes/memory/only-one-node-holds-shards.md)
@@ -312,6 +320,7 @@
 - [One corrupt database reached every member](fixes/metadata/corrupt-database-spread.md)
 - [A damaged revision file hid a rollback](fixes/metadata/damaged-revision-file.md)
 - [A diverged member committed alone](fixes/metadata/diverged-member.md)
+- [Elections of large clusters](fixes/metadata/elections-of-large-clusters.md)
 - [Empty members copied another cluster's directory](fixes/metadata/foreign-directory-seeds-members.md)
 - [Another cluster's nodes counted as witnesses](fixes/metadata/foreign-witnesses.md)
 - [A hung etcd and an extra voter stopped a healthy majority](fixes/metadata/hung-promoted-member.md)
@@ -339,6 +348,7 @@
 - [All copies in one failure domain](fixes/placement/copies-in-one-failure-domain.md)
 - [Drains lowered the copy count](fixes/placement/drain-lowers-copy-count.md)
 - [A drain removed the majority, or was dropped](fixes/placement/drain-removes-majority.md)
+- [A drain delays one snapshot by a read lease](fixes/placement/drain-waits-for-a-read-lease.md)
 - [A drained node stayed the coordinator](fixes/placement/drained-coordinator.md)
 - [A drained node rejoined at a restart](fixes/placement/drained-node-rejoins.md)
 - [A new coordinator let stopping nodes leave with the last copies of segments](fixes/placement/handover-with-a-new-coordinator.md)
