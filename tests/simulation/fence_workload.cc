@@ -42,8 +42,8 @@ Task<> FenceWorkload::ChangeSettings(TaskGroup& tasks) {
     co_await tasks.SleepUnlessStopping(random_.DrawDuration(100ms, 5s));
     // This node keeps its lease and the metadata store, but cannot learn the setting from the coordinator.
     const size_t machine = cluster_.DrawMachine();
-    const bool cuts_off_node =
-        !tasks.IsStopping() && !cluster_.GetScenario().faults.empty() && random_.DrawBool(0.3);
+    const bool cuts_off_node = !tasks.IsStopping() && !cluster_.GetScenario().faults.empty() &&
+                               random_.DrawBool(0.3) && !are_cuts_stopped_;
     const std::set<size_t> peers = cuts_off_node ? cluster_.GetMachines() : std::set<size_t>();
     ChangeCutCounts(machine, peers, 1);
     co_await SetReads(tasks,

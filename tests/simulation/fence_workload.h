@@ -14,6 +14,8 @@ class FenceWorkload {
 
   // Once `tasks` have stopped, the reads are ON.
   void StartTraffic(TaskGroup& tasks);
+  // No further node is cut off from its peers. The settings keep changing.
+  void StopCuts() { are_cuts_stopped_ = true; }
 
  private:
   void ChangeCutCounts(size_t machine, const std::set<size_t>& peers, int change);
@@ -26,6 +28,7 @@ class FenceWorkload {
   Client& client_;
   Random& random_;
   std::vector<std::string> settings_ = {"ON"};  // Of all attempts, in order.
+  bool are_cuts_stopped_ = false;
   size_t acknowledged_index_ = 0;
   uint64_t acknowledged_snapshot_ = 0;  // The newest one when that attempt was acknowledged.
 };

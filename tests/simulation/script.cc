@@ -59,6 +59,7 @@ Task<> Script::RunPhases() {
   co_await SleepFor(cluster_.GetClient(), scenario_.fault_phase_duration);
 
   BeginPhase("healing");
+  workload_.StopFenceCuts();
   co_await faults_.HealFaults();
   BeginPhase("completing the pending requests");
   co_await workload_.StopTraffic();
@@ -237,7 +238,10 @@ Task<> Script::CheckStallBound() {
         get_transfer_duration() - (status.coordinator() == coordinator ? previous_transfer_duration : 0s));
     spdlog::info("visibility delay {:.3f} s, usual {:.3f} s, transfers {:.3f} s", ConvertToSeconds(delay),
                  ConvertToSeconds(usual_delay), ConvertToSeconds(transfer_duration));
-    longest_delay = std::max(longest_delay, delay - usual_delay - transfer_duration);
+    // With a lowered searches_per_round, the refills of a mass expiry take dozens of usual rounds.
+    const auto round_count =
+        static_cast<int64_t>(1 + status.snapshot().refill_count() / scenario_.tuning.searches_per_round);
+    longest_delay = std::max(longest_delay, delay - round_count * usual_delay - transfer_duration);
     RequireThat(longest_delay <= kMaxDelay, "{} delays a snapshot by {:.3f} s", name,
                 ConvertToSeconds(longest_delay));
     RequireThat(is_quarantined(status) || !was_quarantined,

@@ -13,6 +13,7 @@ class Workload {
   // Without `retries_writes`, the only new writes are those whose outcome the history need not know.
   void StartTraffic(bool retries_writes);
   void StartFenceTraffic() { fence_.StartTraffic(tasks_); }
+  void StopFenceCuts() { fence_.StopCuts(); }
   // Returns once every request has ended and every write with a token has a known outcome.
   Task<> StopTraffic() { return tasks_.StopTasks(); }
 
