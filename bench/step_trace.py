@@ -10,6 +10,7 @@ Array = npt.NDArray[np.float64]
 Columns = dict[str, Array]
 
 MACHINE_COLUMNS = ("machine_busy_ms", "machine_idle_ms", "machine_disk_wait_ms", "machine_stolen_ms")
+OFFSET_ROUND_COUNT = 11
 
 
 @dataclass
@@ -75,10 +76,14 @@ def align_clocks(columns: Columns, reference_step: int) -> None:
     delays = np.empty_like(reference["start_ms"])
     for rows in split_by_keys(reference, "round"):
         delays[rows] = reference["start_ms"][rows] - np.median(reference["start_ms"][rows])
-    offsets = np.zeros(int(columns["node"].max()) + 1)
+    # Clocks drift by tens of milliseconds per hour, so each offset comes from the nearest rounds.
     for rows in split_by_keys(reference, "node"):
-        offsets[int(reference["node"][rows[0]])] = np.quantile(delays[rows], 0.1)
-    columns["start_ms"] -= (offsets - np.median(offsets))[columns["node"].astype(int)]
+        padded_delays = np.pad(delays[rows], OFFSET_ROUND_COUNT // 2, mode="reflect")
+        windows = np.lib.stride_tricks.sliding_window_view(padded_delays, OFFSET_ROUND_COUNT)
+        node_rows = columns["node"] == reference["node"][rows[0]]
+        columns["start_ms"][node_rows] -= np.interp(
+            columns["start_ms"][node_rows], reference["start_ms"][rows], np.median(windows, axis=1)
+        )
 
 
 def split_repetitions(

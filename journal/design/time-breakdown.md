@@ -18,3 +18,7 @@ Release 0.7.0 ran on 450 machines of one core, with `separated` data and [step t
 | Two rounds of the join, of 6.7M users each: the mean | 55.5 | 8.4 | 21.0; 31.0; 55.4 | 53; 9; 0; 4; 34 | More work 37%, other slowness of the host 31%, stolen time 21%, waiting for a peer 9% |
 
 The load's limit is four transfers of each item at the measured 103 MB/s per core, plus 3 µs of indexing. The join's is its scanned pairs at 6 billion per second and core, plus three transfers of each list.
+
+## The question for a tenth of the size
+
+The full-size run ended in the join, so the table lacks the steady snapshots and the storms. Where does their time go with the full size's rows per node, on real disks and links? One machine cannot hold those 160 GB of memory and 1 TB of disk. 45 machines are the fewest that stay below 90% of the disk capacity.

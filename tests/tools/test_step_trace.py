@@ -83,10 +83,10 @@ def test_node_continues_when_its_trace_cannot_be_written(start_cluster):
     assert log.count("--step-trace ends here") == 1
 
 
-def format_line(step, start_ms, user_ms, stolen_ms=0, received_kb=10):
+def format_line(step, start_ms, user_ms, stolen_ms=0, received_kb=10, round_number=1):
     row = dict.fromkeys(HEADER.split(","), 0)
-    row.update(round=1, step=step, start_ms=start_ms, compute_ms=user_ms + stolen_ms, received_kb=received_kb)
-    row.update(user_ms=user_ms, machine_busy_ms=user_ms, machine_stolen_ms=stolen_ms)
+    row.update(round=round_number, step=step, start_ms=start_ms, compute_ms=user_ms + stolen_ms)
+    row.update(received_kb=received_kb, user_ms=user_ms, machine_busy_ms=user_ms, machine_stolen_ms=stolen_ms)
     return ",".join(map(str, row.values()))
 
 
@@ -124,3 +124,13 @@ def test_report_finds_the_tail_and_its_cause_despite_clock_offsets(tmp_path, rep
     assert match[f"tail_{cause}"] == tail_ms[7] == tail_ms.sum() == 400
     assert match["user"] + match["stolen"] == pytest.approx(100)
     assert rows["route"]["barrier"] == pytest.approx(50 * (node_count - 1) / node_count)
+
+
+def test_drifting_clock_is_no_tail(tmp_path, report_steps):
+    paths = [tmp_path / f"{index}.csv" for index in range(11)]
+    for index, path in enumerate(paths):
+        period_ms = 1010 if index == 7 else 1000
+        lines = [format_line("resolve", number * period_ms, 100, round_number=number) for number in range(60)]
+        path.write_text("\n".join([HEADER, *lines, ""]))
+    rows, _ = report_steps.sum_steps(report_steps.read_steps(paths), [(9500, 49_500)], len(paths))
+    assert (rows["resolve"]["count"], rows["resolve"]["last"]) == (40, 40 * 100)
