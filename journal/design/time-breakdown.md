@@ -63,9 +63,9 @@ Of its 4,361 s, 2,968 were committed rounds, 432 the users and the first plan, a
 **The design made each fault cost one to three minutes**, and made the rounds longer, so that the next fault was more likely to hit one.
 
 - A quarantine discards the open round, which lasted 55 to 125 s. One stall of 2.3 s discarded 151 s of the first plan's transfer.
-- Standby images are built only after the first snapshot with users, so each loss took a rebuild of up to 72 s. In the table's example, three primaries read spilled vectors from their disks while all other nodes waited.
+- Standby images are built only after the first snapshot with users, so each loss took a rebuild of up to 72 s. In the table's example, three nodes waited for their disks, and all others for them.
   Images would not have helped later either: at the end, the disks had no room for those of 92% of the partitions.
-- A lost node's partitions go to a few nodes. Two of those ended last so often that they caused 21% of all rounds' tails. Draining the quarantined nodes kept that imbalance, so **our own intervention probably made it worse**.
+- A lost node's partitions go to a few nodes. Draining the quarantined nodes kept that imbalance and filled the disks further, so **our own intervention may have made it worse**. Its effect was not isolated.
 - In nine of the last ten search steps, the last node sent 0.5 to 3.3 GB, and the median node 5 to 50 MB. Checkpoints were running then, at about 90% of the disk capacity. A few nodes at a time store them, and their one core then searches at a third of its speed.
 
 Nothing shows that 0.7.0 is slower in the join than 0.6.0, or that it is not: they ran on different days, and 0.6.0's rounds of 40 s have no traces. In the load, 0.7.0 did have a fault of its own.
@@ -83,7 +83,7 @@ A node rewrote its own image whenever it had grown by a sixteenth, because the t
 
 ## What stands in the way of twice the limit
 
-The machines were busy for 29% of the join and 28% of the load, against an aim of 75% for the join. So coordination and the tail come before computation.
+Without stolen time, the machines were busy for 29% of the join and 28% of the load, against an aim of 75% for the join. So coordination and the tail come before computation.
 
 | Obstacle | Measurement | What would remove it |
 |---|---|---|
@@ -91,6 +91,6 @@ The machines were busy for 29% of the join and 28% of the load, against an aim o
 | A fault discards a whole round | 961 s of the join | Shorter rounds after a fault, searches that survive an epoch, and a quarantine that waits for the round's end if the node still works |
 | The fans' nodes and all others work in different steps | Home search: half at 7.2 s, last at 31.0 s, and half of that tail has more input. Remote search: 10.7 and 25.4 s | [Overlapping the two](full-size-run.md#the-join), which needs a new cluster version |
 | Every node scans all its items for each sparse user | The remote search has 81% of the pairs, at 4.1 billion per second of CPU time | Only pruning. A round's CPU time alone is 18 s, or 2.2 times its limit |
-| An item crosses the network 14 times instead of 4 | 16.5 GB sent per node for 1.2 GB of items. The log and the deltas each have three copies, and relays double the rest | Keeping a load's log segments as its deltas, and sending large batches without a relay |
+| An item crosses the network 14 times instead of 4 | 16.5 GB sent per node for 1.2 GB of items. The steps sent 9.8 GB of it, and the log's copies 2.3 GB. Relays double most transfers. The rest, which includes repairs and moves, was not divided further | Keeping a load's log segments as its deltas, and sending large batches without a relay |
 
 Larger rounds in the load were not built. They stay at 11M items, but the steps with little work take only about a quarter of the load. The other tails grow with the round, since a host stays slow for minutes.
