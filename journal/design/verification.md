@@ -154,6 +154,36 @@ shards together list each changed user once. A write with `SOURCE` that got `CON
 offset above the stored one. `check_snapshot_interval` judges only a status whose newest cutoff follows the acknowledgment, since a replaced coordinator may still
 answer `KNN.STATUS`.
 
+## The long suites before release 0.7.1
+
+They had not run for three releases. The first pass, on 0.7.0 and the commits just after it, found one bug of the system and seven of the tests.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `refills_kill_node_by_phase` | [A sort by a changing key](../fixes/health/sort-by-a-changing-key.md) crashed the coordinator | Each key is read once |
+| Seed 7300701 | 720 KB of backlog drained steadily in 141 s, in rounds of 1.5 KB | Time in which the backlog shrinks is exempt, up to what its rounds take |
+| Seed 3367 | The 242 refills of a mass expiry took 31 rounds of 8 searches, which counted as the delay of a fault | Each such round counts as a usual delay. That could hide a stall in the same snapshot |
+| Seed 3796 | The read fence workload kept cutting nodes off after the faults had healed | Its cuts end with the faults |
+| `test_round_waits_for_space_on_full_file_systems` | In about one run of six, the bounded round fits into memory and fails at its first segment. Half as many users again did not change that | The test repeats until a spill fails |
+| `ci_reboot` under the address sanitizer | The load read its settings before the first placement, without `shard_count` and `shard_hash` | It waits for the shards |
+| `JoinTest.EqualsBruteForceInCones` on ARM | One shape reaches the tail bound at most once per kernel. Its lists were exact | Further seeds |
+| `test_users_of_one_topic_stay_within_the_limit` | The capacity now refuses its 740,000 users at 600,000 | It fills the capacity |
+
+Nine runs of eight scenarios timed out while compilers or tests of 12 to 24 nodes shared their cores, and each passed on cores of its own. One of them also violated `check_offsets` and
+`check_source_writes`, which take a write of unknown outcome as not applied. The crash appeared only in that overload.
+
+The second pass used the sources of `src/` at 915e08c3, on a busy machine.
+
+| Suite | Result on those sources | Only in the first pass |
+|---|---|---|
+| Fault matrix | 94 of 94, in 20 minutes with up to 16 at once | |
+| Simulation, at dc582a60 | Seeds 0 to 9,999 pass | |
+| Upgrades | 4 and 66 nodes from 0.6.0 and back; 15 of 15 tests of stored data | 12 of 12 tests of etcd's versions |
+| Planted bugs | 4 of 4 detected | |
+| ARM | 39 selected C++ tests, and 12 of 12 comparisons with x86-64 | 501 of 502 C++ tests, in 10,000 CPU seconds |
+| Slow tests | Only the upgrade of 66 nodes | 67 of 68 pass or are expected failures |
+| Sanitized clusters | Not run | With each sanitizer, 393 tests pass, 9 are skipped and 1 fails, without a report. Under the thread sanitizer, `ci_secure_refills` did not load its users within 60 s on two cores, and passed on eight |
+
 ## Results of commit d9fc28c
 
 All 72 scenarios passed in one run of 17 minutes, five at a time on a loaded machine. All four planted bugs were detected.
