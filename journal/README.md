@@ -96,7 +96,7 @@
 - [Removed IDs: a broadcast against targeted messages](design/targeted-removals.md)
 - [A tenth of the full size](design/tenth-size.md)
 - [1,000 nodes: what grew faster than the work](design/thousand-nodes.md)
-- [Where the time goes at full size](design/time-breakdown.md)
+- [Where the time goes](design/time-breakdown.md)
 - [Unread columns are judged by name, and files by their rows](design/unread-columns.md)
 - [Check histories of real processes against brute force](design/verification.md)
 - [Viral topic: hot items instead of omitted ranges](design/viral-topic.md)
@@ -265,6 +265,7 @@
 
 ## fixes/lookups
 
+- [`cluster up` returned before a fenced cluster was ready](fixes/lookups/fenced-cluster-start.md)
 - [A first lookup after an old record](fixes/lookups/first-lookup-after-an-old-record.md)
 - [A hung disk fails forwarded lookups of resident lists](fixes/lookups/hung-disk-blocks-resident-lookups.md)
 - [Lookups on a node with a hung disk grew its memory without a bound](fixes/lookups/hung-disk-lookup-backlog.md)

@@ -73,6 +73,10 @@ def test_fence_refuses_reads_and_survives_a_restart(model_cluster):
             http.send_request("POST", "/v1/lookup", {"users": [7]}).get_error()
             == "503 TRYAGAIN the cluster's reads are OFF"
         )
+    cluster.kill(cluster.list_processes("node"))
+    cluster.start()
+    with connect_http(cluster) as http:
+        assert get_error(cluster, "KNN.GET USERS 7").endswith("the cluster's reads are OFF")
         set_reads(cluster, "on")
         assert http.post_json("/v1/lookup", users=[7])["lists"][0]["items"] == ["1"]
         wait_until(lambda: http.send_request("GET", "/readyz").status == 200, "it is ready")

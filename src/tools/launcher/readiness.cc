@@ -1,5 +1,6 @@
 #include "tools/launcher/readiness.h"
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 
 #include <array>
@@ -9,6 +10,7 @@
 #include <deque>
 #include <fstream>
 
+#include "base/hash_slot.h"
 #include "metadata/supervisor/supervisor_client.h"
 #include "net/tls.h"
 #include "protocol/read_setting.h"
@@ -38,8 +40,10 @@ void ProbeNode(const ClusterFile& cluster, const ProcessEntry& entry) {
   const std::array<uint64_t, 1> user_ids{0};
   try {
     client.GetLists(user_ids);
-  } catch (const Error&) {
-    if (!IsFenced(GetReadSetting(client.GetStatus()))) throw;
+  } catch (const Error& error) {
+    // Only the fence's own refusal shows that the node is ready. Any other error may be one of the start.
+    const auto refusal = FindReadRefusal(GetReadSetting(client.GetStatus()), GetIdSlot(user_ids[0]));
+    if (!refusal || !absl::StrContains(error.what(), refusal->what())) throw;
     client.GetLists(user_ids, snapshot);
   }
 }
