@@ -291,6 +291,7 @@
 - [The coordinator's own state exceeded its limit](fixes/memory/coordinator-state-memory.md)
 - [Copies of exclusions exceeded the memory limit](fixes/memory/copies-of-exclusions.md)
 - [A drained node exited as if it were joining](fixes/memory/drained-node-with-little-memory.md)
+- [A test read the memory gauge before it had settled](fixes/memory/gauge-after-a-fast-load.md)
 - [A small node gets all hot items (partly open)](fixes/memory/hot-items-on-a-small-node.md)
 - [Many threads, or one large index, exceeded the memory limit](fixes/memory/index-and-thread-memory.md)
 - [A burst of one topic exceeded the memory limit of its group](fixes/memory/items-of-one-group.md)

@@ -53,7 +53,10 @@ The variants below ran at the same time on a busy machine. The figures are user 
 `-O2` was expected to gain a fifth. jemalloc shortens the release simulation by 12% (15.2 s instead of 17.3 s for 12 seeds), which is a few seconds of CI, so it is not linked.
 
 The first two phases are now one: each C++ test stage builds its own preset, and starts its tests when that is done. With warm caches, the builds are mostly serial steps such as CMake, protoc and linking.
-That should save at most the 65 s of the former phase, and the sanitizer's options about 15 s. Both are estimates.
+**The target is missed: a run with warm caches took 1,036 s**, beside a short background job. The compilers, linters and C++ tests took 655 s of it, and the cluster tests 380 s.
+
+The address and thread sanitizers' stages take 655 and 617 s side by side, and keep all cores busy. Their profiles are flat and no variant above gains over 7%, so only fewer checks or more cores would shorten them much.
+The cluster tests bound delays, and cannot run beside them.
 
 ## What failed
 

@@ -124,8 +124,11 @@ def test_copies_for_new_categories_stay_within_the_capacity(start_limited_cluste
 
     insert_items(0, 400)  # A label needs 256 items to become a category.
     user_count = 1000
-    while (initial_fraction := write_users(user_count - 1000)) < 0.7:
+    while write_users(user_count - 1000) < 0.7:
         user_count += 1000
+    # Until then, the gauge may count the loaded rows twice: as rows, and as the node's measured overhead.
+    time.sleep(REPORT_DELAY_S)
+    initial_fraction = client.get_status()["memory_capacity_used"]
     initial_bytes = client.take_snapshot().statistics["label_memory_bytes"]
     insert_items(400, 1000)
     # A ball gets its copies with its next search.
