@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(snapknn VERSION 0.7.1 LANGUAGES CXX)
+project(snapknn VERSION 0.8.0 LANGUAGES CXX)
 
 set(SNAPKNN_SANITIZERS "" CACHE STRING "Value of -fsanitize=; empty for none")
 set(CMAKE_CXX_STANDARD 20)

@@ -4,7 +4,7 @@
 namespace snapknn {
 
 const Release& GetCurrentRelease() {
-  static const Release release{.cluster_versions = {8, 9}, .supervisor_versions = {3, 4}};
+  static const Release release{.cluster_versions = {9, 10}, .supervisor_versions = {3, 4}};
   return release;
 }
 
