@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "coordinator/log/load_runs.h"
 #include "coordinator/log/snapshot_history.h"
 #include "coordinator/membership/cluster_version.h"
 #include "coordinator/placement/placement.h"
@@ -462,6 +463,9 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
     co_await read_fence_.SetReads(request);
   } else if (request.has_lock_switch()) {
     co_await read_fence_.LockSwitch(request.lock_switch());
+  } else if (request.has_start_load()) {
+    co_await term_.CommitTransaction(
+        [&](Transaction& transaction) { StartLoadRun(state_, request.start_load(), transaction); });
   } else if (request.has_advance()) {
     co_await AdvanceCounters(request.advance());
   } else if (request.has_finalize_upgrade()) {

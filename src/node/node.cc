@@ -275,8 +275,17 @@ class ClusterNode : public Node {
     pin.set_snapshot(request.snapshot());
     pin.set_lease(request.lease());
     co_await PinSnapshot(std::move(pin));
-    co_return co_await TranslateErrors(
+    // The tools of release 0.7 read the labels without saying so.
+    const bool reads_labels =
+        request.with_labels() || rpc_.GetVersionGate().GetActiveVersion() < kClusterVersion9;
+    pb::ExportReply page = co_await TranslateErrors(
         disk_tester_.RunUnlessDiskHangs(exporter_.ExportShard(std::move(request)), failure_timeout_));
+    if (!reads_labels && !(page.item_labels().empty() && page.user_filters().empty())) {
+      throw Error(ErrorCode::kInvalid,
+                  "the rows have labels or filters, which a caller without WITHLABELS may drop: use snapknn "
+                  "0.8.0 or later, or add WITHLABELS and read item_labels and user_filters");
+    }
+    co_return page;
   }
 
   Task<> RunAdminAction(pb::AdminRequest request, RequestOrigin origin) override {

@@ -6,6 +6,11 @@ namespace snapknn {
 const Release& GetCurrentRelease() {
   static const Release release = [] {
     Release release{.cluster_versions = {8, kClusterVersion9}, .supervisor_versions = {3, 3}};
+    for (const char* field :
+         {"WriteRequest.load", "WriteRequest.Load.run_id", "WriteRequest.Load.restore_stage",
+          "AdminRequest.start_load", "AdminRequest.StartLoad.run_id",
+          "AdminRequest.StartLoad.known_run_count", "AdminRequest.StartLoad.keys"})
+      release.field_versions[std::string("snapknn.pb.") + field] = kClusterVersion9;
     return release;
   }();
   return release;

@@ -1,6 +1,7 @@
 #include "coordinator/log/sequencer.h"
 
 #include "base/probe.h"
+#include "coordinator/log/load_runs.h"
 #include "protocol/row_counts.h"
 #include "segments/copy_rule.h"
 
@@ -77,6 +78,8 @@ void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {
   status.set_has_items(published.item_count() + processed.item_count() + backlog_.item_count > 0);
   status.set_has_users(published.user_count() + processed.user_count() + backlog_.user_count > 0);
   status.set_backlog_bytes(backlog_.byte_count);
+  status.set_load_run_count(CountLoadRuns(state_));
+  if (state_.head.is_restore_partial()) status.add_problems(std::string(kPartialRestoreText));
   const pb::RowCounts request_limit = pacer_.GetRequestLimit();
   status.set_paced_item_count(request_limit.item_count());
   status.set_paced_user_count(request_limit.user_count());
@@ -89,9 +92,6 @@ void Sequencer::DescribeWrites(pb::ClusterStatus& status) const {
 }
 
 Task<pb::CommitBatchReply> Sequencer::CommitBatch(pb::CommitBatchRequest request) {
-  for (const pb::WriteSummary& write : request.writes()) {
-    if (write.is_initial_load()) schedule_.ExtendInitialLoad(write.item_count() > 0, write.user_count() > 0);
-  }
   const pb::LogEntry totals = SummarizeBatch(request);
   Result<pb::CommitBatchReply> reply = co_await CatchError(SequenceBatch(std::move(request)));
   // The rows stay reserved for the writer's next attempt.
@@ -102,14 +102,16 @@ Task<pb::CommitBatchReply> Sequencer::CommitBatch(pb::CommitBatchRequest request
 }
 
 Task<pb::CommitBatchReply> Sequencer::SequenceBatch(pb::CommitBatchRequest request) {
-  // A short wait slows a fast writer down without making it send its data again.
   const bool has_items = SummarizeBatch(request).item_count() > 0;
-  co_await term_.GetChangeSignal().WaitUntil(
-      [&] {
-        return (GetBacklogUtilization() < 1 && (!has_items || capacity_.HasGroupHeadroom(backlog_))) ||
-               term_.IsStopped();
-      },
-      term_.GetConfig().failure_timeout / 2);
+  const auto has_room = [&] {
+    return (GetBacklogUtilization() < 1 && (!has_items || capacity_.HasGroupHeadroom(backlog_))) ||
+           term_.IsStopped();
+  };
+  // Rounds shrink the backlog without a snapshot, so a load that waits for them has not ended.
+  if (!has_room() && std::ranges::any_of(request.writes(), &pb::WriteSummary::is_initial_load))
+    co_await schedule_.ProlongInitialLoad();
+  // A short wait slows a fast writer down without making it send its data again.
+  co_await term_.GetChangeSignal().WaitUntil(has_room, term_.GetConfig().failure_timeout / 2);
   if (GetBacklogUtilization() >= 1 && !term_.IsStopped()) {
     CountProbe("backpressure");
     throw Error(ErrorCode::kBusy, "the backlog of {} bytes in {} requests and {} batches is at its limit",
@@ -229,12 +231,14 @@ uint64_t Sequencer::AcceptWrite(OpenRecord& open, const PendingBatch& batch, con
   if (!write.unix_time_error().empty()) open.transaction.head.set_has_replay_expire_times(true);
   if (write.has_min_expire_time_ms())
     schedule_.RecordExpireTime(open.transaction, write.min_expire_time_ms());
+  schedule_.RecordLoadWrite(open.transaction, write);
   if (write.deletes_users()) open.transaction.head.set_last_deletion_position(position);
   return position;
 }
 
 void Sequencer::CheckWrite(const OpenRecord& open, const pb::WriteSummary& write) const {
   if (!write.staleness().empty()) throw Error(ErrorCode::kBusy, "{}", write.staleness());
+  if (write.has_load()) RequireCurrentLoadRun(state_, write.load().run_id());
   if (!write.unix_time_error().empty() && state_.IsOnUnixTime(term_.GetConfig()))
     throw Error(ErrorCode::kInvalid, "{}", write.unix_time_error());
   if (write.has_source()) offsets_.CheckOffset(write.source(), open.offsets);

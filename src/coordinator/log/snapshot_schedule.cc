@@ -37,18 +37,19 @@ bool HasItems(const ClusterState& state) {
 }  // namespace
 
 Task<> SnapshotSchedule::RunSchedule() {
+  InheritInitialLoad();
   if (GetInterval() > 0s) {
     const int64_t last_due_time_ms = state_.snapshots.rows.rbegin()->second.due_time_ms();
     const Duration elapsed =
         last_due_time_ms == 0 ? 0ms : (membership_.GetClusterTimeMs() - last_due_time_ms) * 1ms;
-    next_due_time_ = term_.GetTime() + GetInterval() - std::max<Duration>(elapsed, 0s);
+    SetNextDueTime(term_.GetTime() + GetInterval() - std::max<Duration>(elapsed, 0s));
   }
   while (!term_.IsStopped()) {
     if (next_due_time_ == Duration::max()) {
       // The schedule starts after SetInterval, or when a replay reaches Unix time.
       co_await term_.GetChangeSignal().WaitUntil([&] { return GetInterval() > 0s || term_.IsStopped(); });
-      next_due_time_ = term_.GetTime() + GetInterval();
-    } else if (state_.FindPendingSnapshot() != nullptr) {
+      SetNextDueTime(term_.GetTime() + GetInterval());
+    } else if (state_.FindPendingSnapshot() != nullptr || state_.head.is_restore_partial()) {
       // Cutoffs do not pile up behind a late snapshot. The delay counts toward the next snapshot's lag.
       co_await schedule_changed_.Wait();
     } else if (term_.GetTime() < next_due_time_) {
@@ -69,15 +70,62 @@ Task<> SnapshotSchedule::RunSchedule() {
 }
 
 Duration SnapshotSchedule::GetNextDueTime() const {
-  return term_.GetTime() < load_end_time_ && !state_.ServesLists() ? Duration::max() : next_due_time_;
+  return IsInInitialLoad() || state_.head.is_restore_partial() ? Duration::max() : next_due_time_;
 }
 
-void SnapshotSchedule::ExtendInitialLoad(bool has_items, bool has_users) {
+void SnapshotSchedule::SetNextDueTime(Duration time) {
+  next_due_time_ = IsInInitialLoad() ? std::max(time, load_end_time_) : time;
+}
+
+// The uptime omits the failover, in which nobody could write. The stored one may have lagged by a step.
+void SnapshotSchedule::InheritInitialLoad() {
+  if (!state_.head.has_initial_load_uptime_ns()) return;
+  const Duration age =
+      Duration(state_.head.uptime_ns() - state_.head.initial_load_uptime_ns()) - kMaxUptimeStep;
+  load_end_time_ =
+      std::max(load_end_time_, term_.GetTime() + kInitialLoadTimeout - std::max<Duration>(age, 0s));
+}
+
+void SnapshotSchedule::ExtendInitialLoad(Transaction& transaction) {
+  transaction.head.set_initial_load_uptime_ns(transaction.head.uptime_ns());
+  transaction.RunAfterCommit([this] {
+    load_end_time_ = term_.GetTime() + kInitialLoadTimeout;
+    SetNextDueTime(next_due_time_);
+  });
+}
+
+Task<> SnapshotSchedule::ProlongInitialLoad() {
+  // Many writers share one transaction per second.
+  const auto is_due = [this] {
+    return IsInInitialLoad() && load_end_time_ < term_.GetTime() + kInitialLoadTimeout - 1s;
+  };
+  if (!is_due()) co_return;
+  co_await CatchError(term_.CommitTransaction([&](Transaction& transaction) {
+    if (is_due()) ExtendInitialLoad(transaction);
+  }));
+}
+
+void SnapshotSchedule::RecordLoadWrite(Transaction& transaction, const pb::WriteSummary& write) {
   const pb::SnapshotRecord& published = state_.GetPublishedSnapshot().record();
-  if (!(has_items && published.item_count() == 0) && !(has_users && published.user_count() == 0)) return;
-  CountProbe("initial_load");
-  load_end_time_ = term_.GetTime() + kInitialLoadTimeout;
-  next_due_time_ = std::max(next_due_time_, load_end_time_);
+  const bool lacks_items = published.item_count() == 0;
+  const bool lacks_users = published.user_count() == 0;
+  if (write.is_initial_load() &&
+      ((write.item_count() > 0 && lacks_items) || (write.user_count() > 0 && lacks_users))) {
+    CountProbe("initial_load");
+    ExtendInitialLoad(transaction);
+  }
+  const pb::WriteRequest::Load::RestoreStage stage = write.load().restore_stage();
+  // A restore needs an empty cluster, so no writer can stop the snapshots of one that has rows.
+  if (stage == pb::WriteRequest::Load::PARTIAL && lacks_items && lacks_users &&
+      write.item_count() + write.user_count() > 0) {
+    transaction.head.set_is_restore_partial(true);
+  } else if (stage == pb::WriteRequest::Load::COMPLETE && transaction.head.is_restore_partial()) {
+    transaction.head.set_is_restore_partial(false);
+    transaction.RunAfterCommit([this] {
+      next_due_time_ = std::max(next_due_time_, term_.GetTime());  // The restore is no part of the lag.
+      NotifyWaiters();
+    });
+  }
 }
 
 Task<> SnapshotSchedule::SetInterval(uint64_t interval_ms, Duration request_time) {
@@ -97,7 +145,7 @@ Task<> SnapshotSchedule::SetInterval(uint64_t interval_ms, Duration request_time
     transaction.head.set_snapshot_interval_ms(interval_ms);
     if (config.snapshot_interval == GetInterval()) return;
     transaction.RunAfterCommit([this] {
-      next_due_time_ = GetInterval() > 0s ? term_.GetTime() + GetInterval() : Duration::max();
+      SetNextDueTime(GetInterval() > 0s ? term_.GetTime() + GetInterval() : Duration::max());
       NotifyWaiters();
     });
   });
@@ -179,6 +227,7 @@ Task<pb::SnapshotRecord> SnapshotSchedule::TakeCutoff(pb::SnapshotRequest reques
 
 pb::SnapshotRecord SnapshotSchedule::AddCutoff(Transaction& transaction, const CutoffTime& time,
                                                Duration due_time) {
+  if (state_.head.is_restore_partial()) throw Error(ErrorCode::kTryAgain, "{}", kPartialRestoreText);
   const auto& rows = state_.snapshots.rows;
   if (std::distance(rows.find(state_.head.published_snapshot()), rows.end()) >
       static_cast<ptrdiff_t>(kMaxPendingCount)) {

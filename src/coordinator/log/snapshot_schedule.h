@@ -3,8 +3,14 @@
 
 #include "coordinator/membership/membership.h"
 #include "protocol/time_limits.h"
+#include "protocol/write.pb.h"
 
 namespace snapknn::coordinator {
+
+constexpr std::string_view kPartialRestoreText =
+    "no snapshot is taken until `snapknn restore` has sent all rows; if it was interrupted, resume it with "
+    "its "
+    "--progress-file, or recreate the cluster";
 
 class SnapshotSchedule {
  public:
@@ -14,15 +20,18 @@ class SnapshotSchedule {
   // Takes a cutoff every snapshot interval until the term ends.
   Task<> RunSchedule();
   // Returns the time at which the next scheduled cutoff is due, or Duration::max() without a schedule and
-  // during an initial load.
+  // during an initial load or a restore.
   Duration GetNextDueTime() const;
-  // Handles a write with INITIALLOAD. If the published snapshot lacks a kind of row that the write has, the
-  // schedule pauses for a few seconds.
-  void ExtendInitialLoad(bool has_items, bool has_users);
+  // Call this for an accepted write. With INITIALLOAD, it pauses the schedule for a few seconds if the
+  // published snapshot lacks a kind of row that the write has. The rows of a restore hold back every cutoff
+  // until its end.
+  void RecordLoadWrite(Transaction& transaction, const pb::WriteSummary& write);
+  // Restarts the pause of an initial load, if one is in progress.
+  Task<> ProlongInitialLoad();
 
-  // Stores a new interval, which then overrides config.snapshot_interval.
   // Call this for an accepted expire time. One that has passed may belong to a replay that has yet to start.
   void RecordExpireTime(Transaction& transaction, int64_t expire_time_ms) const;
+  // Stores a new interval, which then overrides config.snapshot_interval.
   // Refuses a request that one with a later `request_time` has overtaken.
   Task<> SetInterval(uint64_t interval_ms, Duration request_time);
 
@@ -45,6 +54,11 @@ class SnapshotSchedule {
   };
 
   Duration GetInterval() const { return state_.GetSnapshotInterval(term_.GetConfig()); }
+  bool IsInInitialLoad() const { return term_.GetTime() < load_end_time_ && !state_.ServesLists(); }
+  void InheritInitialLoad();
+  void ExtendInitialLoad(Transaction& transaction);
+  // Makes the next cutoff due at `time`, or at the end of the initial load if that is later.
+  void SetNextDueTime(Duration time);
   CutoffTime ChooseCutoffTime(const pb::SnapshotRequest& request) const;
   // Returns the time at which the snapshot of `record` starts the windows of its new items. Throws
   // Error(kTryAgain) if the cluster has a window and too few clocks have reported.
@@ -54,7 +68,8 @@ class SnapshotSchedule {
   Term& term_;
   const ClusterState& state_;
   const Membership& membership_;
-  Signal schedule_changed_;  // Notified after a publication, a change of the interval, or a stop.
+  // Notified after a publication, a change of the interval, the end of a restore, or a stop.
+  Signal schedule_changed_;
   Duration interval_request_time_ = term_.GetTime();
   Duration next_due_time_ = Duration::max();
   Duration load_end_time_ = Duration::min();

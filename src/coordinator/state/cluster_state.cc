@@ -131,6 +131,7 @@ SNAPKNN_INSTANTIATE_TABLE(StoredSnapshot);
 SNAPKNN_INSTANTIATE_TABLE(TokenRun);
 SNAPKNN_INSTANTIATE_TABLE(SourcePage);
 SNAPKNN_INSTANTIATE_TABLE(ChangeRecord);
+SNAPKNN_INSTANTIATE_TABLE(LoadRun);
 
 void ClusterState::LoadValue(const metadata::KeyValue& pair) {
   const auto load_row = [&]<typename Message>(Table<Message>& table) {
@@ -144,7 +145,7 @@ void ClusterState::LoadValue(const metadata::KeyValue& pair) {
   };
   if (!(load_row(term_history) || load_row(placement) || load_row(log) || load_row(tokens) ||
         load_row(rounds) || load_row(delta_runs) || load_row(checkpoints) || load_row(snapshots) ||
-        load_row(token_runs) || load_row(sources) || load_row(changes))) {
+        load_row(token_runs) || load_row(sources) || load_row(changes) || load_row(load_runs))) {
     throw Error(ErrorCode::kStorage, "the metadata holds the unknown key '{}'", pair.key);
   }
 }
@@ -276,9 +277,7 @@ const pb::Segment& Transaction::AdoptSegment(const pb::StoredSegment& stored) {
 }
 
 void Transaction::AdvanceUptime(Duration elapsed) {
-  // A transaction may commit long after it read the uptime, and its rows must not age in between.
-  constexpr Duration kMaxStep = 10s;
-  head.set_uptime_ns(head.uptime_ns() + std::min(elapsed, kMaxStep).count());
+  head.set_uptime_ns(head.uptime_ns() + std::min(elapsed, kMaxUptimeStep).count());
 }
 
 void Transaction::ApplyToState() {

@@ -15,6 +15,8 @@ namespace snapknn::coordinator {
 
 // Tokens and changes are kept for the promised 10 minutes, plus a margin for clock rates.
 constexpr Duration kRetentionPeriod = 11min;
+// A transaction may commit long after it read Head.uptime_ns, and its rows must not age by more in between.
+constexpr Duration kMaxUptimeStep = 10s;
 
 // The values under one key prefix, by the number that follows the prefix.
 template <typename Message>
@@ -90,6 +92,7 @@ class ClusterState {
   Table<pb::LogRecord> tokens{"tokens/"};
   Table<pb::TokenRun> token_runs{"token_run/"};
   Table<pb::SourcePage> sources{"source/"};
+  Table<pb::LoadRun> load_runs{"load_run/"};
   Table<pb::RoundRecord> rounds{"round/"};  // A round without deltas has no row.
   Table<pb::DeltaRun> delta_runs{"delta_run/"};
   Table<pb::Checkpoint> checkpoints{"checkpoint/"};

@@ -52,6 +52,7 @@ pb::WriteSummary SummarizeWrite(const pb::WriteRequest& request, const ShardMap&
   if (request.has_source()) *summary.mutable_source() = request.source();
   summary.set_removal_count(request.expired_item_ids().size() / sizeof(uint64_t));
   summary.set_is_initial_load(request.is_initial_load());
+  if (request.has_load()) *summary.mutable_load() = request.load();
   for (size_t row = 0; row < request.expire_times().size() / sizeof(int64_t); ++row) {
     const auto time_ms = LoadValue<int64_t>(request.expire_times(), row);
     if (time_ms >= 0 && (!summary.has_min_expire_time_ms() || time_ms < summary.min_expire_time_ms()))

@@ -170,10 +170,18 @@ pb::WriteRequest ParseWrite(Arguments arguments) {
       request.set_model(reader.TakeValue());
     } else if (reader.Accept("INITIALLOAD")) {
       request.set_is_initial_load(true);
+    } else if (reader.Accept("LOAD")) {
+      pb::WriteRequest::Load& load = *request.mutable_load();
+      load.set_run_id(reader.TakeNumber());
+      if (reader.Accept("PARTIAL")) {
+        load.set_restore_stage(pb::WriteRequest::Load::PARTIAL);
+      } else if (reader.Accept("COMPLETE")) {
+        load.set_restore_stage(pb::WriteRequest::Load::COMPLETE);
+      }
     } else if (!blobs.AcceptFormat()) {
       reader.RejectNext(
           "REQUEST, FORMAT, ITEMS, EXPIREAT, LABELS, UPDATEITEMS, RELABEL, EXPIRE, USERS, FILTERS, DELUSERS, "
-          "EXCLUDE, SOURCE, MODEL or INITIALLOAD");
+          "EXCLUDE, SOURCE, MODEL, LOAD or INITIALLOAD");
     }
   }
   blobs.DecodeBlobs();
@@ -356,13 +364,30 @@ ExportArguments ParseExport(Arguments arguments) {
       request.set_with_lists(true);
     } else if (reader.Accept("ITEMS")) {
       request.set_with_items(true);
+    } else if (reader.Accept("WITHLABELS")) {
+      request.set_with_labels(true);
     } else if (reader.Accept("CURSOR")) {
       request.set_cursor(reader.TakeNumber(0, UINT32_MAX));
     } else {
-      reader.RejectNext("USERS, LISTS, ITEMS or CURSOR");
+      reader.RejectNext("USERS, LISTS, ITEMS, WITHLABELS or CURSOR");
     }
   }
   return {pin, request};
+}
+
+pb::AdminRequest ParseLoad(Arguments arguments) {
+  constexpr size_t kMaxKeyCount = 3;
+  if (arguments.size() < 3 || arguments.size() > 2 + kMaxKeyCount) {
+    throw Error(ErrorCode::kInvalid,
+                "KNN.LOAD has {} arguments, but takes run_id, known_run_count and 1 to {} keys",
+                arguments.size(), kMaxKeyCount);
+  }
+  pb::AdminRequest request;
+  pb::AdminRequest::StartLoad& load = *request.mutable_start_load();
+  load.set_run_id(ParseNumber("run_id", arguments[0]));
+  load.set_known_run_count(ParseNumber("known_run_count", arguments[1]));
+  for (const std::string& key : arguments.subspan(2)) load.add_keys(ParseNumber("a key", key));
+  return request;
 }
 
 pb::AdminRequest ParseAdmin(Arguments arguments) {

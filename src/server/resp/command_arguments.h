@@ -35,6 +35,7 @@ pb::SnapshotRequest ParseSnapshot(Arguments arguments);
 pb::RecordRequest ParseInfo(Arguments arguments);
 pb::HistoryRequest ParseHistory(Arguments arguments);
 ExportArguments ParseExport(Arguments arguments);
+pb::AdminRequest ParseLoad(Arguments arguments);
 pb::AdminRequest ParseAdmin(Arguments arguments);
 
 constexpr uint64_t kDefaultTimeoutMs = 60'000;

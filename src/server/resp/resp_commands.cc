@@ -293,8 +293,12 @@ void RespConnection::RunUser(Arguments arguments) {
   RunExclusively([request](node::Service& service) { return service.InspectId(request); }, WriteStoredUser);
 }
 
-void RespConnection::RunAdmin(Arguments arguments) {
-  const auto run_action = [request = ParseAdmin(arguments),
+void RespConnection::RunLoad(Arguments arguments) { RunAction(ParseLoad(arguments)); }
+
+void RespConnection::RunAdmin(Arguments arguments) { RunAction(ParseAdmin(arguments)); }
+
+void RespConnection::RunAction(pb::AdminRequest request) {
+  const auto run_action = [request = std::move(request),
                            origin = CreateOrigin()](node::Service& service) -> Task<bool> {
     co_await service.RunAdminAction(request, origin);
     co_return true;

@@ -358,6 +358,7 @@ std::span<const RespConnection::Command> RespConnection::GetCommands() {
       {"AUTH", Role::kNone, &Self::RunAuth},           {"HELLO", Role::kNone, &Self::RunHello},
       {"KNN.HISTORY", Role::kRead, &Self::RunHistory}, {"CLUSTER", Role::kRead, &Self::RunCluster},
       {"COMMAND", Role::kRead, &Self::RunCommandList}, {"READONLY", Role::kRead, &Self::RunReadOnly},
+      {"KNN.LOAD", Role::kWrite, &Self::RunLoad},
   });
   return kCommands;
 }

@@ -166,7 +166,9 @@ class RespConnection : public net::Connection {
   void RunUser(Arguments arguments);
   void RunExport(Arguments arguments);
   void ExportOffsets(const pb::PinRequest& pin, uint64_t number);
+  void RunLoad(Arguments arguments);
   void RunAdmin(Arguments arguments);
+  void RunAction(pb::AdminRequest request);
 
   // In cluster_commands.cc.
   void RunKeyGet(Arguments arguments);

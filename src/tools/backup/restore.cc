@@ -12,6 +12,7 @@
 #include "tools/client/snapshot_lease.h"
 #include "tools/formats/field_text.h"
 #include "tools/import/capacity_check.h"
+#include "tools/import/load_run.h"
 #include "tools/import/progress_bar.h"
 #include "tools/import/snapshot_wait.h"
 
@@ -21,8 +22,8 @@ namespace {
 void CheckSettings(const Manifest& manifest, const pb::ClusterStatus& cluster, bool has_new_vectors) {
   const auto format_settings = [&](uint32_t dimension, uint32_t k, const std::string& metric,
                                    uint64_t window_ms) {
-    return (has_new_vectors ? fmt::format("--k {}", k)
-                            : fmt::format("--dimension {} --k {} --metric {}", dimension, k, metric)) +
+    return (has_new_vectors ? "" : fmt::format("--dimension {} ", dimension)) +
+           fmt::format("--k {} --metric {}", k, metric) +
            (window_ms > 0 ? fmt::format(" --window {}ms", window_ms) : "");
   };
   std::string expected = format_settings(manifest.dimension, manifest.k, manifest.metric, manifest.window_ms);
@@ -254,10 +255,12 @@ void RunRestore(const RestoreOptions& options) {
                        formats::ArrayFile(options.directory / kExcludedItemIdsFile), send.batch_bytes);
   }
   ImportProgress progress(send.progress_file, cluster.cluster_id(), plan, send.may_resend);
-  if (!progress.IsResumed()) {
+  const auto check_cluster = [&] {
+    if (progress.IsResumed()) return;
     CheckClusterIsEmpty(client.GetStatus());
     CheckOffsetsAreUnused(send.client, offsets);
-  }
+  };
+  check_cluster();
   if (!options.allow_other_settings) CheckReplayClock(manifest, cluster, plan);
   CheckCapacity(plan, progress, client.GetStatus());
   if (options.import.is_dry_run) {
@@ -265,6 +268,8 @@ void RunRestore(const RestoreOptions& options) {
     return;
   }
 
+  StartLoadRun(cluster, plan, /*is_restore=*/true, progress, send.client);
+  check_cluster();  // An earlier run may have written until now.
   progress.StartRecording();
   pb::AdminRequest request;
   request.mutable_advance();
@@ -285,8 +290,10 @@ void RunRestore(const RestoreOptions& options) {
   }
   // The empty write follows all others, and gives even a backup without rows a snapshot with an advanced
   // number.
-  const pb::SnapshotRecord record = WaitForPosition(
-      send.client, client.SendWrite({}), CreateSnapshotRequest(manifest, request.advance().cutoff_time_ms()));
+  if (send.client.load) send.client.load->set_restore_stage(pb::WriteRequest::Load::COMPLETE);
+  const pb::SnapshotRecord record =
+      WaitForPosition(send.client, client::Client(send.client).SendWrite({}),
+                      CreateSnapshotRequest(manifest, request.advance().cutoff_time_ms()));
   PrintPublication(record);
   if (!options.allow_other_settings && cluster.snapshot_interval_ms() == 0)
     CheckRestoredTime(manifest, record);

@@ -198,6 +198,11 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
   if (const std::string& model = channel_->GetOptions().model; !model.empty())
     command.AddArguments("MODEL", model);
   if (request.is_initial_load()) command.AddArguments("INITIALLOAD");
+  if (const std::optional<pb::WriteRequest::Load>& load = channel_->GetOptions().load) {
+    command.AddArguments("LOAD", load->run_id());
+    if (load->restore_stage() != pb::WriteRequest::Load::NONE)
+      command.AddArguments(pb::WriteRequest::Load::RestoreStage_Name(load->restore_stage()));
+  }
   for (uint64_t completed_count = 0;;) {
     try {
       return channel_->RunCommand(command.GetArguments()).GetInteger();
@@ -207,6 +212,13 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
       if (completed_count == 0 || completed_count == previous_count) throw;
     }
   }
+}
+
+void Client::StartLoad(const pb::AdminRequest::StartLoad& request) {
+  Command command("KNN.LOAD");
+  command.AddArguments(request.run_id(), request.known_run_count());
+  for (const uint64_t key : request.keys()) command.AddArguments(key);
+  channel_->RunCommand(command.GetArguments());
 }
 
 RequestLimits Client::GetRequestLimits() {
@@ -340,6 +352,7 @@ pb::ExportReply Client::ExportShard(const pb::ExportRequest& request) {
   if (request.with_users()) command.AddArguments("USERS");
   if (request.with_lists()) command.AddArguments("LISTS");
   if (request.with_items()) command.AddArguments("ITEMS");
+  if (request.with_labels()) command.AddArguments("WITHLABELS");
   auto page = ConvertRecord<pb::ExportReply>(
       channel_->RunCommand(command.GetArguments(), {.doubles_request_timeout = true}));
   ParseExportJson(page);

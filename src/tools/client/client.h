@@ -80,6 +80,9 @@ class Client {
   // is retried beyond the retry timeout for as long as the cluster advances in a join or a replan.
   uint64_t SendWrite(const pb::WriteRequest& request);
 
+  // Records a run of an import or a restore, for ClientOptions::load.
+  void StartLoad(const pb::AdminRequest::StartLoad& request);
+
   // The limits change with the cluster's load. Call this before each request; it asks at most twice per
   // second.
   RequestLimits GetRequestLimits();

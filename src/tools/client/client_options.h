@@ -4,9 +4,11 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "protocol/api.pb.h"
 #include "tools/client/cluster_identity.h"
 
 namespace snapknn::client {
@@ -16,6 +18,7 @@ struct ClientOptions {
   std::string password;                // If it is empty, the client sends no AUTH.
   std::string tls_ca_file;             // This is the cluster's ca.pem. If it is empty, TLS is off.
   std::string model;  // If it is not empty, the cluster must have it, and writes and vector searches name it.
+  std::optional<pb::WriteRequest::Load> load;  // The LOAD clause of every write.
 
   // The limit on one attempt, after which the client fails over to the next endpoint.
   std::chrono::milliseconds request_timeout{30'000};

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/error.h"
+#include "protocol/release.h"
 
 namespace snapknn::client {
 namespace {
@@ -72,6 +73,7 @@ SnapshotLease::SnapshotLease(const ClientOptions& options, std::optional<uint64_
   // Two newer snapshots may be published between reading the newest record and pinning it.
   constexpr int kMaxAttemptCount = 10;
   Client client(options);
+  accepts_label_keyword_ = client.GetStatus().cluster_version() >= kClusterVersion9;
   pb::RecordRequest record_request;
   if (snapshot) record_request.set_snapshot(*snapshot);
   pb::PinRequest pin;
@@ -94,6 +96,7 @@ void SnapshotLease::ReadPages(Client& client, pb::ExportRequest request,
   request.set_snapshot(record_.snapshot());
   request.set_lease(name_);
   request.set_cursor(0);
+  request.set_with_labels(accepts_label_keyword_);
   do {
     pb::ExportReply page = client.ExportShard(request);
     request.set_cursor(page.next_cursor());

@@ -30,6 +30,7 @@ class SnapshotLease {
   const std::string name_ = CreateToken();
   pb::SnapshotRecord record_;
   SourceOffsets offsets_;
+  bool accepts_label_keyword_ = false;  // A node of release 0.7 refuses WITHLABELS.
   std::jthread renewal_thread_;
 };
 

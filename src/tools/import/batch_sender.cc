@@ -154,6 +154,7 @@ void SendBatches(const ImportPlan& plan, const SendOptions& options, ImportProgr
     sender.SendRows(RowKind::kItem);
     sender.SendRows(RowKind::kUser);
   } catch (const Error& error) {
+    if (error.GetCode() == ErrorCode::kConflict) throw;  // The run that superseded this one has the rest.
     throw Error(error.GetCode(), "{}\n{} of {} rows were acknowledged. {}", error.what(),
                 CountAcknowledgedRows(plan, progress), row_count,
                 options.progress_file.empty() ? "With --progress-file, an interrupted run can be resumed."

@@ -6,6 +6,7 @@
 #include "base/thread_pool.h"
 #include "tools/client/client.h"
 #include "tools/import/capacity_check.h"
+#include "tools/import/load_run.h"
 #include "tools/import/snapshot_wait.h"
 
 namespace snapknn::transfer {
@@ -36,8 +37,9 @@ void CheckRowIndicesAreUnused(const ImportPlan& plan, const ImportProgress& prog
 void RunImport(const ImportOptions& options) {
   client::Client client(options.send.client);
   client.CheckEndpoints();
-  client::RequireModel(options.send.client, client.GetStatus());
-  const ImportPlan plan = CheckInput(options, client.GetStatus());
+  const pb::ClusterStatus first_status = client.GetStatus();
+  client::RequireModel(options.send.client, first_status);
+  const ImportPlan plan = CheckInput(options, first_status);
   if (plan.item_count_without_time > 0) {
     fmt::print(stderr, "note: {} of {} items have no expire time, and never expire; the first is in {}\n",
                plan.item_count_without_time, plan.item_count, plan.first_path_without_time);
@@ -51,8 +53,10 @@ void RunImport(const ImportOptions& options) {
                plan.user_count);
     return;
   }
+  SendOptions send = options.send;
+  if (!plan.batches.empty()) StartLoadRun(first_status, plan, /*is_restore=*/false, progress, send.client);
   progress.StartRecording();
-  SendBatches(plan, options.send, progress);
+  SendBatches(plan, send, progress);
   if (options.wait && !plan.batches.empty())
     WaitUntilVisible(options.send.client, progress.GetLastPosition());
   progress.RemoveFile();

@@ -74,7 +74,23 @@ ImportProgress::ImportProgress(std::filesystem::path path, const std::string& cl
       plan_hash_(HashPlan(plan)),
       batch_bytes_(plan.batch_bytes),
       may_resend_(may_resend),
-      token_prefix_(CreateTokenPrefix()) {
+      new_token_prefix_(CreateTokenPrefix()) {
+  Reload(plan);
+}
+
+std::vector<std::string> ImportProgress::ListLoadNames() const {
+  std::vector names{plan_hash_, new_token_prefix_};
+  if (!recorded_token_prefix_.empty()) names.push_back(recorded_token_prefix_);
+  return names;
+}
+
+void ImportProgress::Reload(const ImportPlan& plan) {
+  {
+    const MutexLock lock(mutex_);
+    batches_by_key_.clear();
+  }
+  is_resumed_ = false;
+  token_prefix_ = new_token_prefix_;
   if (exists(path_)) ReadFile(plan);
   for (const PlannedBatch* batch : ListBatches(plan)) {
     if (const RowRange range = GetPendingRange(*batch); range.begin < range.end) GetResendTimeout(*batch);
@@ -114,6 +130,7 @@ void ImportProgress::ReadFile(const ImportPlan& plan) {
   }
 
   is_resumed_ = plan_hash == plan_hash_;
+  recorded_token_prefix_ = token_prefix;
   std::optional<int64_t> dropped_send_time_ms;
   // Of several batches with the same contents, the last one supersedes the others.
   absl::flat_hash_map<uint64_t, const PlannedBatch*> batches;

@@ -39,6 +39,11 @@ class ImportProgress {
   ImportProgress(std::filesystem::path path, const std::string& cluster_id, const ImportPlan& plan,
                  bool may_resend = false);
 
+  // Discards what was read, and reads the file again. Throws like the constructor.
+  void Reload(const ImportPlan& plan);
+  // Returns up to three names, of which two runs share one if they have the same plan or the same file.
+  std::vector<std::string> ListLoadNames() const;
+
   // Returns whether an earlier run started to send exactly this plan.
   bool IsResumed() const { return is_resumed_; }
 
@@ -84,7 +89,9 @@ class ImportProgress {
   const std::string plan_hash_;
   const size_t batch_bytes_;
   const bool may_resend_;
-  std::string token_prefix_;
+  const std::string new_token_prefix_;
+  std::string recorded_token_prefix_;
+  std::string token_prefix_;  // One of those two.
   bool is_resumed_ = false;
   bool was_empty_file_ = false;
 
