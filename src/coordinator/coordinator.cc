@@ -471,7 +471,6 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
   } else if (request.has_finalize_upgrade()) {
     co_await term_.CommitTransaction([&](Transaction& transaction) {
       FinalizeUpgrade(membership_, rpc_.GetVersionGate().GetSupportedVersions(), transaction.head);
-      capacity_.RequireHeadroomForVersion(transaction.head.format_version(), sequencer_.GetBacklog());
     });
   } else if (request.has_replan()) {
     replanner_.RequestPlan();

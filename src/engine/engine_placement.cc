@@ -85,7 +85,6 @@ Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& req
 void Engine::MoveBackupParts(Shard& source, Shard& backup) const {
   backup.is_backup = true;
   backup.users = std::move(source.users);
-  if (!HasStandbyShards(*topology_)) return;
   backup.items = std::move(source.items);
   backup.exclusions = std::move(source.exclusions);
 }
@@ -131,7 +130,7 @@ Task<> Engine::LoadShards(std::stop_token stop) {
       target_parts[index] = {true, topology_->GetTargetPrimary(index) == self_};
     if (found == shards_.end()) {
       // Before the first round, the parts are empty.
-      const bool starts_as_standby = HasStandbyShards(*topology_) && committed_round_.number() == 0;
+      const bool starts_as_standby = committed_round_.number() == 0;
       if (is_primary || is_backup) required_parts[index] = {true, is_primary || starts_as_standby};
       continue;
     }

@@ -9,7 +9,7 @@ namespace snapknn::engine {
 MissingParts Engine::ListMissingStandbyShards() const {
   MissingParts parts;
   for (const auto& [index, shard] : shards_) {
-    if (HasStandbyShards(*topology_) && !shard.HasPrimaryState() && topology_->GetPrimary(index) != self_ &&
+    if (!shard.HasPrimaryState() && topology_->GetPrimary(index) != self_ &&
         topology_->GetTargetPrimary(index) != self_ && topology_->GetTargetBackup(index) == self_) {
       parts[index] = {false, true};
     }
@@ -47,9 +47,7 @@ pb::StandbyReport Engine::ReportStandbys() const {
 // The placement that removes the suspect may arrive well after the last report, so a suspicion outlasts it.
 // That also bounds the work for a node whose heartbeats are often late.
 void Engine::SuspectNode(rpc::NodeId node) {
-  if (node == self_ || !topology_ || !topology_->IsLive(node) || !HasStandbyShards(*topology_) ||
-      configured_epoch_ != epoch_)
-    return;
+  if (node == self_ || !topology_ || !topology_->IsLive(node) || configured_epoch_ != epoch_) return;
   if (suspect_ != rpc::kNoNode && suspect_ != node) return;
   suspicion_end_time_ = dependencies_.runtime.GetMonotonicTime() + 2 * config_.failure_timeout;
   if (std::exchange(suspect_, node) != rpc::kNoNode) return;

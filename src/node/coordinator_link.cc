@@ -156,15 +156,11 @@ Task<> CoordinatorLink::SendHeartbeat() {
   const Duration send_time = runtime_.GetMonotonicTime();
   const uint64_t coordinator_incarnation = coordinator_.incarnation;
   const pb::HeartbeatRequest heartbeat = CreateHeartbeat();
-  // A coordinator of release 0.6 ignores the setting.
-  if (engine_.GetTopology())
-    coordinator::CheckShardHash(heartbeat.schema(), engine_.GetTopology()->GetPlacement().schema());
   const SharedBytes request = ShareBytes(heartbeat.SerializeAsString());
   Result<std::string> bytes =
       co_await CatchError(SendCall(rpc::Method::kHeartbeat, request, {failure_timeout_ / 3}));
   load_meter_.RecordRoundTrip(runtime_.GetMonotonicTime() - send_time);
   const auto reply = ParseMessage<pb::HeartbeatReply>(bytes.GetValue());
-  RequireModelSupport(config_, reply.publication().cluster_version());
   engine_.ObservePublication(reply.publication());
   if (reply.has_suspected_node()) engine_.SuspectNode(reply.suspected_node());
   election_failure_.clear();

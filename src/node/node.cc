@@ -180,12 +180,7 @@ class ClusterNode : public Node {
   }
 
   Task<pb::ClusterStatus> GetCoordinatorStatus() override {
-    auto status = co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
-    // A coordinator of release 0.6 omits it.
-    if (status.shard_count() > 0 && status.shard_hash().empty())
-      status.set_shard_hash(std::string(GetShardHashName(ShardHash::kSplitMix64)));
-    if (status.cluster_version() < kClusterVersion8) status.set_reads("ON");
-    co_return status;
+    co_return co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
   }
 
   Task<pb::ClusterStatus> GetStatus() override {

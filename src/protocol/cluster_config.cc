@@ -7,7 +7,6 @@
 #include <cmath>
 
 #include "base/error.h"
-#include "protocol/release.h"
 
 namespace snapknn {
 namespace {
@@ -56,7 +55,8 @@ std::optional<Error> FindModelError(std::string_view parameter, std::optional<st
 }
 
 void RequireModelSupport(const ClusterConfig& config, uint32_t cluster_version) {
-  if (config.model.empty() || cluster_version >= kClusterVersion8) return;
+  constexpr uint32_t kFirstVersionWithModel = 8;
+  if (config.model.empty() || cluster_version >= kFirstVersionWithModel) return;
   throw Error(ErrorCode::kInvalid,
               "--model is '{}', but the cluster has version {}, and so no model: only a cluster that release "
               "0.7.0 or later has created can have one",

@@ -7,8 +7,6 @@
 
 namespace snapknn {
 
-// The cluster version of release 0.7. Code that tests for it goes when the support for version 7 does.
-constexpr uint32_t kClusterVersion8 = 8;
 // The cluster version of release 0.8. Code that tests for it goes when the support for version 8 does.
 constexpr uint32_t kClusterVersion9 = 9;
 

@@ -83,22 +83,7 @@ TEST_P(BurstTest, BackupsReadTheDeltasFromTheirSegments) {
   ExpectExactFansAfterLossAndRestart();
 }
 
-class BurstBeforeUpgradeTest : public BurstTest {
- protected:
-  BurstBeforeUpgradeTest() { scenario_.starts_with_previous_release = true; }
-};
-
-TEST_P(BurstBeforeUpgradeTest, BackupsGetTheDeltasAsRows) {
-  cluster_->KillProcess(GetPeer(1));
-  cluster_->GetReleases().InstallRelease(GetPeer(1), simulation::CreateRelease(kClusterVersion8));
-  cluster_->StartProcess(GetPeer(1));
-  AdvanceTime(20s);
-  EXPECT_EQ(PublishBurst(), 0);
-  ExpectExactFansAfterLossAndRestart();
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, BurstTest, testing::Range(0, 3));
-INSTANTIATE_TEST_SUITE_P(Seeds, BurstBeforeUpgradeTest, testing::Range(0, 2));
 
 }  // namespace
 }  // namespace snapknn::node::burst_test

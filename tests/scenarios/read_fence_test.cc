@@ -169,34 +169,5 @@ TEST_P(ReadFenceTest, RefusesTheSettingsOfAFormerLockOwner) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadFenceTest, testing::Range(0, 6));
 
-class MixedReleaseFenceTest : public ReadFenceTest {
- protected:
-  MixedReleaseFenceTest() { scenario_.starts_with_previous_release = true; }
-
-  void UpgradeNode(size_t machine) {
-    cluster_->KillProcess(machine);
-    cluster_->GetReleases().InstallRelease(machine, simulation::CreateRelease(kClusterVersion8));
-    cluster_->StartProcess(machine);
-    AdvanceTime(10s);
-  }
-};
-
-TEST_P(MixedReleaseFenceTest, NeedsTheFinalization) {
-  for (size_t machine = 0; machine < kNodeCount; ++machine) {
-    UpgradeNode(machine);
-    EXPECT_THAT(SetReads(machine, "OFF"), AllOf(StartsWith("INVALID"), HasSubstr("upgrade finalize")));
-    EXPECT_THAT(LockSwitch("", "first"), StartsWith("INVALID"));
-  }
-  EXPECT_FALSE(ReadHead().has_reads() || ReadHead().has_switch_lock());
-  pb::AdminRequest request;
-  request.set_finalize_upgrade(true);
-  ASSERT_TRUE(RunCall(StartAction(0, request)).IsOk());
-  AdvanceTime(1s);
-  EXPECT_EQ(SetReads(0, kMoved), "OK");
-  EXPECT_EQ(SendLookup(1), kRedirection);
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, MixedReleaseFenceTest, testing::Range(0, 2));
-
 }  // namespace
 }  // namespace snapknn::node::read_fence_test

@@ -133,57 +133,7 @@ TEST_P(StandbyTest, DropsTheReverseTablesOnceAFlappingNodeHasRecovered) {
   ExpectExactSearches();
 }
 
-class StandbyUpgradeTest : public StandbyTest {
- protected:
-  StandbyUpgradeTest() { scenario_.starts_with_previous_release = true; }
-
-  void RollAndFinalize(Duration background_job_delay) {
-    for (size_t machine = 0; machine < kNodeCount; ++machine) {
-      cluster_->KillProcess(machine);
-      cluster_->GetReleases().InstallRelease(machine, simulation::CreateRelease(kClusterVersion8));
-      cluster_->StartProcess(machine);
-      AdvanceTime(10s);
-    }
-    for (coordinator_ = 0; simulation::GetNodeName(coordinator_) != RequireStatus().coordinator();)
-      ++coordinator_;
-    EXPECT_EQ(CountNewProbes("standby_shard_promoted") + CountNewProbes("standby_owner_promoted"), 0);
-    SetBackgroundJobDelay(background_job_delay);
-    ASSERT_TRUE(RunCall(cluster_->CallNode<bool>(coordinator_, [](Node& node) -> Task<bool> {
-                  pb::AdminRequest request;
-                  request.set_finalize_upgrade(true);
-                  co_await node.RunAdminAction(request);
-                  co_return true;
-                })).IsOk());
-  }
-};
-
-TEST_P(StandbyUpgradeTest, BuildsTheStandbysBesideTheRounds) {
-  RollAndFinalize(Duration::max());
-  for (int snapshot = 0; snapshot < 5; ++snapshot, AdvanceTime(300ms))
-    EXPECT_LT(PublishRows(coordinator_), 1);
-  const pb::ClusterStatus status = RequireStatus();
-  EXPECT_GE(status.missing_standby_count(), status.shard_count());
-  EXPECT_EQ(status.phase(), "replan");
-
-  SetBackgroundJobDelay(0s);
-  WaitForStandbys();
-  EXPECT_GT(CountNewProbes("standby_shard_loaded"), 0);
-  LoseNode(GetPeer(0));
-  ExpectPromotionWithoutLoad();
-}
-
-TEST_P(StandbyUpgradeTest, LoadsTheShardsWhoseStandbysAreNotReady) {
-  RollAndFinalize(2s);
-  AdvanceTime(100ms);
-  cluster_->KillProcess(GetPeer(0));
-  initial_counts_ = GetProbeCounts();
-  EXPECT_LT(PublishRows(coordinator_), 10);
-  EXPECT_GT(CountNewProbes("shard_loaded"), 0);
-  ExpectExactSearches();
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, StandbyTest, testing::Range(0, 3));
-INSTANTIATE_TEST_SUITE_P(Seeds, StandbyUpgradeTest, testing::Range(0, 3));
 
 }  // namespace
 }  // namespace snapknn::node::standby_test

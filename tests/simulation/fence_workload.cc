@@ -50,8 +50,7 @@ Task<> FenceWorkload::ChangeSettings(TaskGroup& tasks) {
                       random_.DrawBool(0.3) ? "OFF" : fmt::format("MOVED standby:{}", settings_.size()));
     co_await tasks.SleepUnlessStopping(random_.DrawDuration(10ms, 2s));
     ChangeCutCounts(machine, peers, -1);
-    while (!co_await SetReads(tasks, "ON") && ReadHead().format_version() >= kClusterVersion8)
-      co_await SleepFor(cluster_.GetClient(), 200ms);
+    while (!co_await SetReads(tasks, "ON")) co_await SleepFor(cluster_.GetClient(), 200ms);
   }
 }
 
@@ -61,8 +60,6 @@ Task<bool> FenceWorkload::SetReads(TaskGroup& tasks, const std::string& setting)
   settings_.push_back(setting);
   const bool is_acknowledged = co_await client_.RunAdminAction(cluster_.DrawMachine(), request);
   const pb::Head head = ReadHead();
-  RequireThat(head.format_version() >= kClusterVersion8 || !(is_acknowledged || head.has_reads()),
-              "a cluster of version {} accepts SET READS {}", head.format_version(), setting);
   if (!is_acknowledged) co_return false;
   acknowledged_index_ = settings_.size() - 1;
   acknowledged_snapshot_ = head.published_snapshot();

@@ -71,22 +71,6 @@ double Capacity::GetLogUtilization(const Backlog& backlog) const {
   return backlog.byte_count * model_.GetCopyCount() / ((1 - kUsableDiskFraction) * resources_.disk_bytes);
 }
 
-void Capacity::RequireHeadroomForVersion(uint32_t cluster_version, const Backlog& backlog) const {
-  if (!state_.topology || model_.DoBackupsHoldItems(state_.head.format_version()) ||
-      !model_.DoBackupsHoldItems(cluster_version))
-    return;
-  if (!model_.EnsureUsage()) throw Error(ErrorCode::kTryAgain, "{}", kNoUsageMessage);
-  ClusterLoad load = model_.EstimateFutureLoad(backlog);
-  pb::SnapshotRecord totals = state_.head.totals();
-  totals.set_item_count(totals.item_count() + backlog.item_count);
-  AddBackupItemBytes(config_, totals, load.rows);
-  if (const std::string shortage = DescribeShortage(resources_, backlog, load); !shortage.empty()) {
-    throw Error(ErrorCode::kInvalid,
-                "cluster version {} also keeps the items on each shard's backup, which would leave {}",
-                cluster_version, shortage);
-  }
-}
-
 double Capacity::GetChangeRecordBytes() const {
   return state_.changes.segment_bytes + kDiskBlockBytes * state_.changes.segment_count;
 }

@@ -109,8 +109,6 @@ class CapacityModel {
   double GetCopyCount() const;
 
   double EstimateBallCopies() const;
-  // Returns whether the shards have backups that hold items at `cluster_version`.
-  bool DoBackupsHoldItems(uint32_t cluster_version) const;
   // Assumes that `backlog` has only new IDs, and that every user has been searched and has a full list.
   RowBytes EstimateFutureBytes(const Backlog& backlog) const {
     return EstimateFutureBytes(backlog, EstimateBallCopies(), GetHeldBudgets(backlog));

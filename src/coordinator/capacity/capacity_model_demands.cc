@@ -9,7 +9,6 @@
 #include "coordinator/state/shard_history.h"
 #include "engine/shard/neighbor_list.h"
 #include "partition/planner.h"
-#include "protocol/release.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -61,14 +60,10 @@ double CapacityModel::EstimateBallCopies() const {
   return plan.ball_count() == 0 ? 1 : std::min<double>(std::sqrt(resources_.node_count), plan.groups_size());
 }
 
-bool CapacityModel::DoBackupsHoldItems(uint32_t cluster_version) const {
-  return cluster_version >= kClusterVersion8 && GetCopyCount() > 1;
-}
-
 RowBytes CapacityModel::EstimateClusterBytes(const pb::Head& head,
                                              std::optional<engine::ListBudgets> budgets) const {
   RowBytes rows = EstimateRowBytes(config_, head, budgets);
-  if (DoBackupsHoldItems(state_.head.format_version())) AddBackupItemBytes(config_, head.totals(), rows);
+  if (GetCopyCount() > 1) AddBackupItemBytes(config_, head.totals(), rows);
   return rows;
 }
 

@@ -5,7 +5,6 @@
 #include "coordinator/placement/placement.h"
 #include "partition/planner.h"
 #include "protocol/headroom.h"
-#include "protocol/release.h"
 
 namespace snapknn::coordinator::capacity_test {
 namespace {
@@ -78,12 +77,19 @@ class CapacityTest : public testing::Test {
     return capacity_.MeasureMemorySkew();
   }
 
+  double EstimateRequiredMemory(const pb::Head& head) const {
+    RowBytes rows = EstimateRowBytes(config_, head);
+    if (state_.topology->GetPlacement().schema().copy_count() > 1)
+      AddBackupItemBytes(config_, head.totals(), rows);
+    return rows.required_memory;
+  }
+
   // Every node then reports an even share of the rows.
   void StoreRows(uint64_t item_count, uint64_t user_count = 0, double ball_copies = 1) {
     state_.head.mutable_totals()->set_item_count(item_count);
     state_.head.mutable_totals()->set_user_count(user_count);
     state_.head.mutable_totals()->set_ball_copy_count(user_count * ball_copies);
-    const double row_bytes = EstimateRowBytes(config_, state_.head).required_memory / nodes_.size();
+    const double row_bytes = EstimateRequiredMemory(state_.head) / nodes_.size();
     for (pb::NodeStatus& node : nodes_) node.set_required_memory_bytes(kProcessBytes + row_bytes);
   }
 
@@ -91,7 +97,7 @@ class CapacityTest : public testing::Test {
   uint64_t CountItems(double share, size_t survivor_count = 3) const {
     pb::Head head;
     head.mutable_totals()->set_item_count(1);
-    return share * survivor_count * kRowMemoryBytes / EstimateRowBytes(config_, head).required_memory;
+    return share * survivor_count * kRowMemoryBytes / EstimateRequiredMemory(head);
   }
 
   void AddRequiredMemory(size_t node_index, uint64_t byte_count) {
@@ -242,20 +248,6 @@ TEST_F(CapacityTest, RowsThatKeepTheirLabelsOrFiltersCountAsTheLargestOnes) {
   EXPECT_NO_THROW(capacity_.RequireHeadroom({.item_count = 1000, .updated_item_count = 1000}));
   EXPECT_NO_THROW(capacity_.RequireHeadroom({.user_count = 1500}));
   EXPECT_THROW(capacity_.RequireHeadroom({.user_count = 1500, .unfiltered_user_count = 1500}), Error);
-}
-
-TEST_F(CapacityTest, FinalizationNeedsRoomForTheItemsOfTheBackups) {
-  state_.head.set_format_version(kClusterVersion8 - 1);
-  StoreRows(CountItems(0.8));
-  RecordAndDescribe();
-  EXPECT_NO_THROW(capacity_.RequireHeadroomForVersion(kClusterVersion8, {}));
-  StoreRows(CountItems(0.85));
-  RecordAndDescribe(1min);
-  EXPECT_NO_THROW(capacity_.RequireHeadroomForVersion(kClusterVersion8 - 1, {}));
-  EXPECT_THAT([&] { capacity_.RequireHeadroomForVersion(kClusterVersion8, {}); },
-              ThrowsMessage<Error>(HasSubstr("backup, which would leave not enough memory")));
-  state_.head.set_format_version(kClusterVersion8);
-  EXPECT_NEAR(RecordAndDescribe(2min).memory_capacity_used(), 0.85 * 220 / 180, 1e-3);
 }
 
 TEST_F(CapacityTest, SmallerDiskIsUndersizedOnlyIfTheStoredRowsExceedTheCapacityWithIt) {
@@ -432,7 +424,6 @@ TEST(DiskModelTest, OneNodeNeedsAtMost16GigabytesForAMillionUsersAndItems) {
 
 // `cluster up` divides 95% of the free space, and of a machine's 32 GiB, among its nodes.
 TEST_F(CapacityTest, LocalClustersOfTheDocumentationFitInto70Gigabytes) {
-  state_.head.set_format_version(kClusterVersion8);
   CreateCluster(4, 0.95 * 0.9 * 8 * kGibibyte, 0.95 * 70e9 / 4);
   StoreRows(8'000'000, 1'200'000, 2);
   EXPECT_THAT(RecordAndDescribe().problems(), IsEmpty());

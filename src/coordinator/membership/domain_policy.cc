@@ -5,7 +5,6 @@
 
 #include "base/probe.h"
 #include "coordinator/models/disk_sizes.h"
-#include "protocol/release.h"
 
 namespace snapknn::coordinator {
 
@@ -103,8 +102,7 @@ bool DomainPolicy::ChooseSeparation(const pb::Placement& placement, const Report
   // Each node outside that domain holds this share of all backups, beyond an even share.
   const double added_share = (largest_count / (nodes.size() - largest_count) - 1) / nodes.size();
   RowBytes backups = EstimateBackupBytes(config_, state_.head.totals().user_count() + backlog_.user_count);
-  if (state_.head.format_version() >= kClusterVersion8)
-    AddBackupItemBytes(config_, state_.head.totals(), backups);
+  AddBackupItemBytes(config_, state_.head.totals(), backups);
   // A tenth of the memory costs no capacity. The lower value keeps the shards from moving back and forth.
   const double max_limit_share = separates_all_copies_ ? 0.1 : 0.05;
   return std::ranges::all_of(nodes, [&, domain = largest_domain](int node) {

@@ -40,7 +40,7 @@ struct RowBytes {
 // Without `budgets`, the lists have the smallest ones.
 RowBytes EstimateRowBytes(const ClusterConfig& config, const pb::Head& head,
                           std::optional<engine::ListBudgets> budgets = std::nullopt);
-// Adds the copies of the items and exclusions that the shards' backups hold from cluster version 8.
+// Adds the copies of the items and exclusions that the shards' backups hold.
 void AddBackupItemBytes(const ClusterConfig& config, const pb::SnapshotRecord& totals, RowBytes& rows);
 // Returns the part of EstimateRowBytes that the backups of the shards take.
 RowBytes EstimateBackupBytes(const ClusterConfig& config, uint64_t user_count);

@@ -10,7 +10,6 @@
 
 #include "coordinator/placement/placement.h"
 #include "coordinator/placement/standby_owners.h"
-#include "protocol/release.h"
 
 namespace snapknn::coordinator::partition_owners_test {
 namespace {
@@ -33,12 +32,12 @@ class PlacementModel {
           nodes.begin() + region * nodes.size() / region_count,
           nodes.begin() + (region + 1) * nodes.size() / region_count);
     }
-    if (has_standbys) placement.set_cluster_version(kClusterVersion8);
+    has_standbys_ = has_standbys;
     UpdateStandbyOwners();
   }
 
   void UpdateStandbyOwners() {
-    AssignStandbyOwners(pb::Placement(placement), placement, kMaxDirectNodeCount);
+    if (has_standbys_) AssignStandbyOwners(pb::Placement(placement), placement, kMaxDirectNodeCount);
   }
 
   // The key is an owner and its standby owner.
@@ -157,6 +156,7 @@ class PlacementModel {
   }
 
   uint64_t last_incarnation_ = 1;
+  bool has_standbys_ = false;
 };
 
 struct PlanShape {
@@ -330,9 +330,8 @@ TEST(StandbyOwnersChangeTest, UsesOtherDomainsIfTheyCanTakeOver) {
   EXPECT_GT(count_local_standbys("aaabbb"), 0);
 }
 
-TEST(StandbyOwnersChangeTest, AssignsNoneOnOneNodeBeforeVersion8OrDuringAReplan) {
+TEST(StandbyOwnersChangeTest, AssignsNoneOnOneNodeOrDuringAReplan) {
   EXPECT_EQ(rpc::Topology(PlacementModel(1, 1, true).placement).GetStandbyOwner(0, 0), rpc::kNoNode);
-  EXPECT_FALSE(rpc::Topology(PlacementModel(4, 2).placement).HasStandbyOwners());
   PlacementModel model(4, 2, true);
   *model.placement.mutable_next_plan() = PlacementModel(4, 4).placement.plan();
   model.placement.mutable_next_plan()->set_id(2);

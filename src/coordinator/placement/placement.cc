@@ -179,14 +179,11 @@ void CheckShardHash(const pb::Schema& given, const pb::Schema& stored) {
               GetShardHashName(static_cast<ShardHash>(stored.shard_hash())));
 }
 
-pb::Placement CreatePlacement(const ClusterConfig& config, uint32_t cluster_version) {
+pb::Placement CreatePlacement(const ClusterConfig& config) {
   pb::Placement placement;
   pb::Schema& schema = *placement.mutable_schema() = CreateSchema(config);
-  if (cluster_version < kClusterVersion8) {
-    schema.clear_shard_hash();
-  } else if (!schema.has_shard_hash()) {
+  if (!schema.has_shard_hash())
     schema.set_shard_hash(static_cast<uint32_t>(GetDefaultShardHash(schema.shard_count())));
-  }
   placement.mutable_primaries()->Resize(static_cast<int>(schema.shard_count()), rpc::kNoNode);
   placement.mutable_backups()->Resize(static_cast<int>(schema.shard_count()), rpc::kNoNode);
   return placement;

@@ -8,7 +8,6 @@
 #include "coordinator/models/node_usage.h"
 #include "protocol/cluster_config.h"
 #include "protocol/metadata.pb.h"
-#include "protocol/release.h"
 
 namespace snapknn::coordinator {
 
@@ -20,7 +19,7 @@ void CheckSchema(const pb::Schema& given, const pb::Schema& stored);
 void CheckShardHash(const pb::Schema& given, const pb::Schema& stored);
 
 // Returns the first placement of a cluster, without members.
-pb::Placement CreatePlacement(const ClusterConfig& config, uint32_t cluster_version = kClusterVersion8);
+pb::Placement CreatePlacement(const ClusterConfig& config);
 
 // Makes exactly the processes in `responsive` live, adding those that are no members yet.
 void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> responsive);

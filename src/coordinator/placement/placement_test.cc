@@ -119,8 +119,10 @@ TEST(PlacementTest, OnlyNewClustersOfVersion8DefaultToCrc16) {
   const pb::Schema splitmix64 = CreateSchema({.shard_hash = ShardHash::kSplitMix64});
   EXPECT_THROW(CheckSchema(splitmix64, CreatePlacement({}).schema()), Error);
   EXPECT_NO_THROW(CheckSchema(crc16, CreatePlacement({}).schema()));
-  for (const pb::Placement& placement : {CreatePlacement({.shard_hash = ShardHash::kCrc16}, 7),
-                                         CreatePlacement({.shard_count = kHashSlotCount + 1})}) {
+  pb::Placement placement_of_version_7 = CreatePlacement({});
+  placement_of_version_7.mutable_schema()->clear_shard_hash();
+  for (const pb::Placement& placement :
+       {placement_of_version_7, CreatePlacement({.shard_count = kHashSlotCount + 1})}) {
     EXPECT_THROW(CheckShardHash(crc16, placement.schema()), Error);
     EXPECT_NO_THROW(CheckShardHash(splitmix64, placement.schema()));
     EXPECT_NO_THROW(CheckShardHash(CreateSchema({}), placement.schema()));

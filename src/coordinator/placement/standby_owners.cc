@@ -7,7 +7,6 @@
 
 #include "base/probe.h"
 #include "coordinator/placement/partition_owners.h"
-#include "protocol/release.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -215,7 +214,7 @@ void AssignStandbyOwners(const pb::Placement& previous, pb::Placement& placement
   placement.clear_standby_groups();
   const bool has_new_regions =
       placement.has_next_plan() && placement.next_plan().id() != placement.plan().id();
-  if (placement.cluster_version() < kClusterVersion8 || has_new_regions) return;
+  if (has_new_regions) return;
   StandbyAssigner assigner(previous, placement);
   assigner.ChooseReceivers(CountAllowedGuests(placement, max_direct_node_count));
   for (int region = 0; region < placement.plan().groups_size(); ++region)

@@ -246,8 +246,7 @@ Task<> EpochStarter::UndrainNode(std::string name, Duration request_time,
 void EpochStarter::BuildPlacement(Transaction& transaction) {
   if (!membership_.HasQuorum()) throw Error(ErrorCode::kTryAgain, "too few nodes respond");
   const bool is_new = !state_.topology;
-  pb::Placement placement = is_new ? CreatePlacement(term_.GetConfig(), state_.head.format_version())
-                                   : state_.topology->GetPlacement();
+  pb::Placement placement = is_new ? CreatePlacement(term_.GetConfig()) : state_.topology->GetPlacement();
   placement.set_epoch(placement.epoch() + 1);
   placement.set_cluster_version(state_.head.format_version());
   std::vector<pb::Member> responsive = membership_.ListResponsiveMembers();

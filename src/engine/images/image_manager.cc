@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
-#include "protocol/release.h"
 
 namespace snapknn::engine {
 namespace {
@@ -83,12 +82,12 @@ Task<> ImageManager::ApplyTopology(std::shared_ptr<const rpc::Topology> topology
       if (topology->GetStandbyOwner(region, shard) == self) standby_partitions_.emplace(region, shard);
     }
   }
-  topology_ = topology->GetPlacement().cluster_version() >= kClusterVersion8 ? std::move(topology) : nullptr;
+  topology_ = std::move(topology);
 
   for (auto& [id, image] : images_) image.SettleRound(committed_round_);
   DropImagesIf([&](const PartitionImage& image) {
     if (image.GetRound() != committed_round_) CountProbe("image_stale");
-    return !topology_ || image.GetRound() != committed_round_;
+    return image.GetRound() != committed_round_;
   });
   co_await RestorePartitions();
   DropPreloads();

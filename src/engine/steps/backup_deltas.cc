@@ -38,7 +38,6 @@ void SendBackupDeltas(StepContext& context, uint32_t shard, const ShardDeltas& d
   for (uint64_t index = 0; !deltas.reader && index < deltas.user_deltas.size(); ++index)
     context.outbox.SendRowsDirectly<UserDelta>({{&index, 1}, {}, *deltas.user_deltas[index].ReadBytes()},
                                                backup, target);
-  if (!HasStandbyShards(context.topology)) return;
   for (uint64_t index = 0; index < deltas.primary_deltas.size(); ++index)
     context.outbox.SendRowsDirectly<ItemDelta>({{&index, 1}, {}, deltas.primary_deltas[index]}, backup,
                                                target);

@@ -2,14 +2,8 @@
 #pragma once
 
 #include "engine/steps/node_round.h"
-#include "protocol/release.h"
 
 namespace snapknn::engine {
-
-// Returns whether backups also keep the items and the exclusions.
-inline bool HasStandbyShards(const rpc::Topology& topology) {
-  return topology.GetPlacement().cluster_version() >= kClusterVersion8;
-}
 
 // Does nothing if `shard` has no backup, and omits the user deltas if they have a reader.
 void SendBackupDeltas(StepContext& context, uint32_t shard, const ShardDeltas& deltas);

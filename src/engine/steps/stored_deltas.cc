@@ -3,7 +3,6 @@
 #include "base/bytes.h"
 #include "base/probe.h"
 #include "protocol/records.h"
-#include "protocol/release.h"
 
 namespace snapknn::engine {
 
@@ -12,8 +11,7 @@ bool ReadsStoredDeltas(const rpc::Topology& topology, uint32_t shard, const User
   constexpr size_t kMaxDeltasPerSegment = 64;
   size_t byte_count = 0;
   for (const Buffer& delta : changes.deltas) byte_count += delta.GetSize();
-  return topology.GetPlacement().cluster_version() >= kClusterVersion8 &&
-         topology.GetBackup(shard) != topology.GetPrimary(shard) && 2 * changes.hot_edit_bytes > byte_count &&
+  return topology.GetBackup(shard) != topology.GetPrimary(shard) && 2 * changes.hot_edit_bytes > byte_count &&
          byte_count >= segment_bytes / kMaxDeltasPerSegment;
 }
 

@@ -9,7 +9,6 @@
 
 #include "base/error.h"
 #include "protocol/read_setting.h"
-#include "protocol/release.h"
 #include "tools/backup/switch_lock.h"
 #include "tools/formats/field_text.h"
 
@@ -264,14 +263,6 @@ class ReaderSwitch {
     if (source_.GetStatus().cluster_id() == target_.GetStatus().cluster_id())
       throw Error(ErrorCode::kInvalid, "--from and --to are both cluster {}",
                   source_.GetStatus().cluster_id());
-    for (const auto& [flag, side] : {std::pair("--from", &source_), std::pair("--to", &target_)}) {
-      if (const uint32_t version = side->GetStatus().cluster_version(); version < kClusterVersion8) {
-        throw Error(ErrorCode::kInvalid,
-                    "the cluster of {} has version {}, but a switch needs {}: upgrade every node, and run "
-                    "`snapknn upgrade finalize`",
-                    flag, version, kClusterVersion8);
-      }
-    }
     if (!IsComplete()) AcquireLocks();
     if (IsComplete())
       return fmt::print("The source is already {}, and the target is ON.\n",

@@ -325,11 +325,10 @@ pb::ClusterStatus Client::GetStatus(bool probes_members) {
 
 pb::RoutingTable Client::GetRoutingTable() {
   RespReply reply = channel_->RunCommand({"KNN.NODES", "WITHHASH"});
-  std::vector<RespReply>& parts = reply.GetElements(3);
+  std::vector<RespReply>& parts = reply.GetElements(4);
   pb::RoutingTable table;
   table.set_epoch(ConvertInteger<uint64_t>(parts[0]));
-  // Release 0.6 ignores WITHHASH, and has only splitmix64.
-  if (parts.size() > 3) table.set_shard_hash(static_cast<uint32_t>(ParseShardHash(parts[3].GetString())));
+  table.set_shard_hash(static_cast<uint32_t>(ParseShardHash(parts[3].GetString())));
   for (RespReply& endpoint : parts[1].GetElements()) table.add_endpoints(endpoint.GetString());
   for (RespReply& owners : parts[2].GetElements()) {
     pb::RoutingTable::Shard* const shard = table.add_shards();
