@@ -1,15 +1,12 @@
 """The restore of a replay into a cluster on Unix time."""
 
-import signal
-import subprocess
-
 import numpy as np
 import pytest
 
 import snapknn
-from tests.support.client import call_with_retries, wait_until
-from tests.support.cluster import BINARY
-from tests.tools.rows import count_acknowledged_requests, get_error_output, run_command
+from tests.support.client import call_with_retries
+from tests.support.stalled_tool import stall_tool
+from tests.tools.rows import get_error_output, run_command
 
 ITEM_COUNT, REPLAY_TIME_MS = 400, 1_600_000_000_000
 
@@ -31,17 +28,10 @@ def test_restore_of_a_replay_fails_after_a_snapshot_on_unix_time(
     run_command(source, "backup", "--directory", tmp_path / "backup")
     progress_file = tmp_path / "progress"
     flags = ["--directory", tmp_path / "backup", "--progress-file", progress_file]
-    flags += ["--batch-size=1", "--connections=1"]
-    command = [BINARY, "restore", "--endpoint", target.endpoints[0], *flags]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        wait_until(lambda: count_acknowledged_requests(progress_file) >= 1, "one batch")
-        process.send_signal(signal.SIGSTOP)
-        try:
-            with snapknn.Client(target.endpoints) as client:
-                client.take_snapshot()
-        finally:
-            process.send_signal(signal.SIGCONT)
-        assert "has advanced the cutoff time" in process.communicate()[1]
+    with stall_tool(target, ["restore", *flags], "KNN.SNAPSHOT") as continue_tool:
+        with snapknn.Client(target.endpoints) as client:
+            client.take_snapshot()
+        assert "has advanced the cutoff time" in continue_tool().stderr
     assert "400 of its items have expired" in get_error_output(target, "restore", *flags)
     assert "Resuming" in run_command(target, "restore", *flags, "--allow-other-settings").stdout
 

@@ -160,12 +160,33 @@ def test_inspection_and_exports_return_the_original_strings(start_cluster):
     exported = {"item": {}, "user": {}}
     for shard in range(client.get_status()["shard_count"]):
         page = parse_record(
-            client.execute("KNN.EXPORT", "SNAPSHOT", snapshot, "SHARD", shard, "USERS", "ITEMS")
+            client.execute("KNN.EXPORT", "SNAPSHOT", snapshot, "SHARD", shard, "USERS", "ITEMS", "WITHLABELS")
         )
         for kind, field in ("item", "item_labels"), ("user", "user_filters"):
             ids = np.frombuffer(page[f"{kind}_ids"], "<u8").tolist()
             exported[kind].update(zip(ids, json.loads(page[field]), strict=True))
     assert exported == {"item": expected_labels, "user": expected_filters}
+
+
+@pytest.mark.parametrize(
+    ("part", "clause"), [("ITEMS", ["LABELS", '[["a"]]']), ("USERS", ["FILTERS", 1, '[{"none_of": ["a"]}]'])]
+)
+def test_export_refuses_a_caller_that_may_drop_labels_or_filters(start_cluster, part, clause):
+    client = start_cluster(node_count=1, dimension=1, flags=["--shard-count", 1]).connect()
+
+    def export_rows(*parts):
+        return client.execute(
+            "KNN.EXPORT", "SNAPSHOT", client.take_snapshot()["snapshot"], "SHARD", 0, *parts
+        )
+
+    write = ["KNN.WRITE", "FORMAT", "TEXT", "ITEMS", 1, 0, "USERS", 1, 0]
+    client.execute(*write)
+    export_rows("USERS", "ITEMS")
+    client.execute(*write, *clause)
+    with pytest.raises(redis.ResponseError, match="INVALID.*WITHLABELS"):
+        export_rows(part)
+    export_rows("LISTS")
+    export_rows(part, "WITHLABELS")
 
 
 def test_http_follows_its_schema(start_cluster):

@@ -7,12 +7,19 @@ import socket
 import socketserver
 import threading
 import time
+from collections.abc import Callable
 
 
 def start_tcp_proxy(
-    endpoint: str, bytes_per_second: float = math.inf, setup_delay_s: float = 0
+    endpoint: str,
+    bytes_per_second: float = math.inf,
+    setup_delay_s: float = 0,
+    inspect_request: Callable[[bytes], None] = lambda data: None,
 ) -> socketserver.TCPServer:
-    """The rate and the setup delay apply to each connection. The caller shuts the server down."""
+    """The rate and the setup delay apply to each connection. The caller shuts the server down.
+
+    `inspect_request` gets the bytes of the clients before they are forwarded, and may block.
+    """
 
     class ProxyHandler(socketserver.BaseRequestHandler):
         def handle(self):
@@ -21,6 +28,8 @@ def start_tcp_proxy(
                 peers = {self.request: server, server: self.request}
                 while data := (sender := select.select(peers, [], [])[0][0]).recv(1 << 16):
                     time.sleep(len(data) / bytes_per_second)
+                    if sender is self.request:
+                        inspect_request(data)
                     peers[sender].sendall(data)
 
     proxy = socketserver.ThreadingTCPServer(("127.0.0.1", 0), ProxyHandler)

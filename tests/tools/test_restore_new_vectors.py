@@ -83,6 +83,10 @@ def test_takes_only_the_vectors_from_the_files(start_cluster, backup, tmp_path, 
     command += ["--batch-size", 96 if is_interrupted else 500]
 
     assert "--users and --items take new vectors" in get_error_output(cluster, *command[:3])
+    assert "has --k 5 --metric l2, but the cluster has --k 5 --metric cosine" in get_error_output(
+        cluster, *command, *users, "--model", "v2"
+    )
+    command += ["--allow-other-settings"]
     assert "--model is missing" in get_error_output(cluster, *command, *users)
     command += ["--model", "v2"]
     assert f"{ROW_COUNT} users of the backup have no vector" in get_error_output(cluster, *command)

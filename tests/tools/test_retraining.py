@@ -57,6 +57,7 @@ class Site:
             "OLD": str(self.old.directory),
             "NEW_DIMENSION": "2",
             "K": str(K),
+            "METRIC": "l2",
             "WINDOW": "7d",
             "EXCLUSION_LIMIT": "100",
             "INTERVAL": "300ms",
