@@ -28,7 +28,7 @@ def test_restore_of_a_replay_fails_after_a_snapshot_on_unix_time(
     run_command(source, "backup", "--directory", tmp_path / "backup")
     progress_file = tmp_path / "progress"
     flags = ["--directory", tmp_path / "backup", "--progress-file", progress_file]
-    with stall_tool(target, ["restore", *flags], "KNN.SNAPSHOT") as continue_tool:
+    with stall_tool(target, ["restore", *flags], "KNN.WRITE") as continue_tool:
         with snapknn.Client(target.endpoints) as client:
             client.take_snapshot()
         assert "has advanced the cutoff time" in continue_tool().stderr

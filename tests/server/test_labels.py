@@ -183,7 +183,7 @@ def test_export_refuses_a_caller_that_may_drop_labels_or_filters(start_cluster, 
     client.execute(*write)
     export_rows("USERS", "ITEMS")
     client.execute(*write, *clause)
-    with pytest.raises(redis.ResponseError, match="INVALID.*WITHLABELS"):
+    with pytest.raises(redis.ResponseError, match=r"INVALID.*WITHLABELS"):
         export_rows(part)
     export_rows("LISTS")
     export_rows(part, "WITHLABELS")

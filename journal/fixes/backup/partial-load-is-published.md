@@ -11,6 +11,6 @@ That uptime can lag by a step of 10 s, so a successor errs by up to that much, t
 Fencing the reads during a restore was rejected. The partial snapshots would still exist for exports, `SNAPSHOT n` and the change feed, and the join would start before the exclusions had arrived.
 
 **Test.** `test_interrupted_restore_publishes_nothing` and `InitialLoadTest`. `test_restore_of_a_replay_fails_after_a_snapshot_on_unix_time` took its snapshot between two writes of the restore, which is now impossible.
-It takes it after the last write instead, with the same assertions.
+It takes it before the first write instead, with the same assertions.
 
 **Cost.** A cluster whose restore was abandoned takes no snapshots until the restore is resumed, and `problems` says so. It had to be recreated before, too.

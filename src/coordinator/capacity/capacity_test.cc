@@ -207,7 +207,9 @@ TEST_F(CapacityTest, RefusedWriteMakesMemoryNearlyFull) {
 
 TEST_F(CapacityTest, ItemsOfSeveralRegionsAreChargedToTheFullestGroup) {
   nodes_[3].set_required_memory_bytes(680 * kMegabyte);
-  const uint64_t item_count = CountItems(200e6 / kRowMemoryBytes, /*survivor_count=*/1);
+  pb::Head head;
+  head.mutable_totals()->set_item_count(1);
+  const uint64_t item_count = 200e6 / EstimateRowBytes(config_, head).required_memory;
   RecordAndDescribe();
   EXPECT_EQ(capacity_.GetGroupUtilization({.item_count = item_count}), 0);
   CreateRegionsOfTwoNodes();

@@ -208,6 +208,8 @@ pb::CommitBatchReply Sequencer::AppendBatch(OpenRecord& open, const PendingBatch
 
 uint64_t Sequencer::AcceptWrite(OpenRecord& open, const PendingBatch& batch, const pb::WriteSummary& write,
                                 uint64_t position) {
+  // A resumed run has the tokens of the run that it supersedes.
+  if (write.has_load()) RequireCurrentLoadRun(state_, write.load().run_id());
   std::optional<TokenRecord> token;
   if (!write.token().empty()) {
     token = LoadValue<TokenRecord>(write.token());
@@ -238,7 +240,6 @@ uint64_t Sequencer::AcceptWrite(OpenRecord& open, const PendingBatch& batch, con
 
 void Sequencer::CheckWrite(const OpenRecord& open, const pb::WriteSummary& write) const {
   if (!write.staleness().empty()) throw Error(ErrorCode::kBusy, "{}", write.staleness());
-  if (write.has_load()) RequireCurrentLoadRun(state_, write.load().run_id());
   if (!write.unix_time_error().empty() && state_.IsOnUnixTime(term_.GetConfig()))
     throw Error(ErrorCode::kInvalid, "{}", write.unix_time_error());
   if (write.has_source()) offsets_.CheckOffset(write.source(), open.offsets);

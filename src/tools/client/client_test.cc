@@ -288,7 +288,7 @@ TEST(ClientTest, CallAfterAFailedCallUsesTheNextEndpointUnlessTheNodeWasBusy) {
 
 // Renewals and the release share their failover, and only the release has ended at a known time.
 TEST(SnapshotLeaseTest, ReachesTheLastEndpointIfAllOthersAreSilent) {
-  ScriptedServer first({"*2\r\n+snapshot\r\n:4\r\n", "*0\r\n", kNoReply});
+  ScriptedServer first({"$2\r\n{}\r\n", "*2\r\n+snapshot\r\n:4\r\n", "*0\r\n", kNoReply});
   ScriptedServer silent({kNoReply});
   ScriptedServer last({"+OK\r\n"});
   ClientOptions options{.endpoints = std::vector(11, silent.GetEndpoint())};
