@@ -78,6 +78,9 @@ struct Tuning {
   uint64_t token_run_size = 1 << 18;
   // The coordinator's memory for request tokens. The default suffices for 100,000 writes per second.
   uint64_t token_memory_bytes = 400'000'000;
+  // Tokens are kept this long while they have room. TCP gives a silent peer up after about 16 minutes, and a
+  // stock client then resends its write. The last minute is a margin for clock rates.
+  std::chrono::milliseconds max_token_retention{61 * 60'000};
   // The unprocessed requests at which writes get BUSY. The coordinator holds their tokens and SOURCE names.
   uint64_t backlog_request_count = 1 << 20;
   // The dependent hash operations of a node's speed test, which take about 20 ms.

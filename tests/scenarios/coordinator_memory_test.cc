@@ -45,6 +45,20 @@ TEST_P(CoordinatorMemoryTest, NewTokensWaitForMemoryWhileRetriesAndOtherWritesSu
   EXPECT_EQ(DescribeResult(WriteWithToken(positions.size())), "OK");
 }
 
+// The last two tokens stay in the metadata, and the others move into runs.
+TEST_P(CoordinatorMemoryTest, TokensWithRoomLastAnHour) {
+  std::vector<uint64_t> positions;
+  for (size_t index = 0; index < 10; ++index, AdvanceTime(2s))
+    positions.push_back(WriteWithToken(index).GetValue());
+  AdvanceTime(1h - 20s);
+  for (size_t index = 0; index < positions.size(); ++index)
+    EXPECT_EQ(WriteWithToken(index).GetValue(), positions[index]);
+  AdvanceTime(2min);
+  const simulation::MetadataServer& metadata = cluster_->GetMetadata();
+  for (const auto& [key, value] : metadata.GetEntries(metadata.GetVersion()))
+    EXPECT_THAT(key, testing::Not(StartsWith("token")));
+}
+
 // The writes are less than a second apart, so without the limit no round would start for a minute.
 TEST_P(CoordinatorMemoryTest, RequestCountStartsARound) {
   AdvanceTime(2s);

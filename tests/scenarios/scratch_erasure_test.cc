@@ -82,6 +82,24 @@ TEST_P(ScratchErasureTest, ErasesTheCacheOfAnUnfinishedExport) {
   DeleteUsersAndExpectErasure();
 }
 
+TEST_P(ScratchErasureTest, ErasesTheCacheOfAnExportInProgress) {
+  Publish(CreateUsers());
+  pb::WriteRequest deletion;
+  deletion.set_deleted_user_ids(CreateUsers().user_ids());
+  for (int count = 0; count < 2; ++count) Publish(deletion);
+  pb::ExportRequest request;
+  request.set_snapshot(TakeSnapshot(0).GetValue().snapshot());
+  request.set_with_users(true);
+  request.set_cursor(0);
+  const auto export_first_page = [&](Node& node) { return node.ExportShard(request); };
+  for (const Duration end_time = scheduler_.GetTime() + erase_timeout_ - 1s;
+       scheduler_.GetTime() < end_time;) {
+    ASSERT_TRUE(RunCall(cluster_->CallNode<pb::ExportReply>(0, export_first_page)).IsOk());
+    AdvanceTime(1s);
+  }
+  EXPECT_THAT(ListFilesWithUsers(), testing::IsEmpty());
+}
+
 // The next checkpoint on that node would free the readers, so only the first coordinator requests any.
 class CheckpointErasureTest : public ScratchErasureTest {
  protected:

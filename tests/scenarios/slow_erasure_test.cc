@@ -133,6 +133,17 @@ TEST_P(SlowErasureTest, ReportsTheDelayUntilTheUsersAreErased) {
   EXPECT_FALSE(AreUsersStored());
 }
 
+TEST_P(SlowErasureTest, ErasesInTimeIfEveryTermIsShort) {
+  PublishWrite(PublishUsers());
+  for (const Duration end_time = scheduler_.GetTime() + erase_timeout_; scheduler_.GetTime() < end_time;) {
+    KillAllNodes();
+    StartAllNodes();
+    ASSERT_LT(MeasureTimeUntil([&] { return TakeSnapshot(0).IsOk(); }), 1min);
+    AdvanceTime(1s);
+  }
+  EXPECT_TRUE(!AreUsersStored() || IsErasureReportedOverdue());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowErasureTest, testing::Range(0, 3));
 
 }  // namespace

@@ -87,6 +87,7 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.min_recompute_hit_count, {0, 1000});
   lower_value(tuning.min_seeded_pair_count, {0});
   lower_value(tuning.token_run_size, {4, 32});
+  tuning.max_token_retention = 11min;  // Script::CheckStorageBounds waits for it.
   tuning.index = {.min_rows_per_component = 1,
                   .max_turnover = 0.5,
                   .migrated_rows_per_thread = tuning.searches_per_round,

@@ -338,6 +338,7 @@ Task<> Script::ReadWholeSnapshot() {
 Task<> Script::ExportShards() {
   pb::ExportRequest request;
   request.set_with_users(true);
+  request.set_with_labels(true);
   request.set_with_items(true);
   for (uint32_t shard = 0; shard < client_.GetLastStatus().shard_count();
        shard += random_.DrawInteger(1, 4)) {

@@ -163,6 +163,7 @@ Task<> Workload::ExportSnapshot() {
   pb::ExportRequest request;
   request.set_snapshot(history_.GetKnowledge().snapshot);
   request.set_with_users(random_.DrawBool());
+  request.set_with_labels(true);
   request.set_with_lists(random_.DrawBool());
   request.set_with_items(random_.DrawBool());
   if (random_.DrawBool(0.7)) request.set_cursor(0);

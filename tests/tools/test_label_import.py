@@ -77,6 +77,22 @@ def test_tables(empty_cluster, client, tmp_path, name):
     assert_rows(client)
 
 
+@pytest.mark.parametrize("suffix", ["jsonl", "csv", "parquet"])
+def test_flattened_filters_are_refused_with_a_remedy(empty_cluster, client, tmp_path, suffix):
+    records, path = create_frame(FILTERS).to_dict("records"), tmp_path / f"users.{suffix}"
+    write_frame = {
+        "jsonl": lambda frame: frame.to_json(path, orient="records", lines=True),
+        "csv": lambda frame: frame.to_csv(path, index=False),
+        "parquet": lambda frame: frame.to_parquet(path),
+    }[suffix]
+    command = ("import", "--users", path, "--filter-column", "tags", "--wait")
+    write_frame(pandas.json_normalize(records))
+    assert '"tags.any_of" is a flattened part of "tags"' in get_error_output(empty_cluster, *command)
+    write_frame(pandas.json_normalize(records, max_level=0))
+    run_command(empty_cluster, *command)
+    assert [client.get_user_filter(user_id) for user_id in IDS] == [row or {} for row in FILTERS]
+
+
 def test_arrays_of_an_export(empty_cluster, client, tmp_path):
     client.upsert_items(IDS, VECTORS, labels=LABELS)
     client.wait_until_visible(client.upsert_users(IDS, VECTORS, filters=FILTERS))

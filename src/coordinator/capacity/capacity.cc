@@ -71,6 +71,10 @@ double Capacity::GetLogUtilization(const Backlog& backlog) const {
   return backlog.byte_count * model_.GetCopyCount() / ((1 - kUsableDiskFraction) * resources_.disk_bytes);
 }
 
+double Capacity::GetDiskFraction(double segment_bytes) const {
+  return resources_.disk_bytes == 0 ? 0 : segment_bytes * model_.GetCopyCount() / resources_.disk_bytes;
+}
+
 double Capacity::GetChangeRecordBytes() const {
   return state_.changes.segment_bytes + kDiskBlockBytes * state_.changes.segment_count;
 }

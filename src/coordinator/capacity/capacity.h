@@ -45,6 +45,8 @@ class Capacity {
   // Returns the size of `backlog` over the disk space that a full cluster keeps for the log of removals, or 0
   // if the cluster has headroom. A longer log would take the room of the rounds that consume it.
   double GetLogUtilization(const Backlog& backlog) const;
+  // Returns the share of the disks that all copies of `segment_bytes` take, or 0 if the disks have no limit.
+  double GetDiskFraction(double segment_bytes) const;
   // Returns the disk space of one copy of the records of KNN.CHANGES, at most.
   double GetChangeRecordBytes() const;
   // Returns how long the next snapshot must wait after one that has added `added_record_bytes` to those, so

@@ -19,7 +19,7 @@ class Sequencer {
         state_(state),
         capacity_(capacity),
         schedule_(schedule),
-        tokens_(term, state, segments) {}
+        tokens_(term, state, capacity, segments) {}
 
   // Derives the tokens, the offsets and the backlog from the loaded metadata.
   Task<> LoadLog();

@@ -1,5 +1,7 @@
 #include "coordinator/log/token_store.h"
 
+#include <ranges>
+
 #include "base/byte_size.h"
 #include "base/probe.h"
 
@@ -152,11 +154,36 @@ Task<> TokenStore::StoreFrozenTokens(uint64_t last_position) {
   CountProbe("token_run_written");
 }
 
+// A token has a hash of its write, which may have deleted a user.
+Duration TokenStore::GetRetention() const {
+  return std::max(kRetentionPeriod, std::min<Duration>(term_.GetTuning().max_token_retention,
+                                                       term_.GetConfig().erase_timeout / 2));
+}
+
+uint64_t TokenStore::FindObsoleteRunsEnd() const {
+  // The rest of the memory is for the recent tokens, and for those that arrive until the next call.
+  constexpr double kMaxMemoryFraction = 0.5;
+  constexpr double kMaxDiskFraction = 0.01;
+  const auto& runs = state_.token_runs.rows;
+  double memory_bytes = 0;
+  double segment_bytes = 0;
+  for (const auto& [key, run] : runs | std::views::reverse) {
+    memory_bytes += run.token_count() * kRunTokenBytes;
+    segment_bytes += run.segment().size();
+    if (memory_bytes > kMaxMemoryFraction * term_.GetTuning().token_memory_bytes ||
+        capacity_.GetDiskFraction(segment_bytes) > kMaxDiskFraction) {
+      return std::clamp(key + 1, state_.FindExpiredEnd(state_.token_runs, GetRetention()),
+                        state_.FindExpiredEnd(state_.token_runs));
+    }
+  }
+  return state_.FindExpiredEnd(state_.token_runs, GetRetention());
+}
+
 Task<> TokenStore::DeleteExpiredTokens() {
   frozen_ = TokenSet();
   co_await term_.CommitTransaction([&](Transaction& transaction) {
-    const uint64_t rows_end = state_.FindExpiredEnd(state_.tokens);
-    const uint64_t runs_end = state_.FindExpiredEnd(state_.token_runs);
+    const uint64_t rows_end = state_.FindExpiredEnd(state_.tokens, GetRetention());
+    const uint64_t runs_end = FindObsoleteRunsEnd();
     // This effect is registered first, so it still sees the rows.
     transaction.RunAfterCommit([this, rows_end, runs_end] {
       for (auto row = state_.tokens.rows.begin(); row != state_.tokens.rows.lower_bound(rows_end); ++row) {

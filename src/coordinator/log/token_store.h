@@ -1,4 +1,5 @@
-// Remembers each request token for kRetentionPeriod.
+// Remembers each request token for Tuning::max_token_retention, or for at least kRetentionPeriod if the erase
+// timeout is shorter or the tokens lack room.
 //
 // A token becomes durable with its log record, and moves to state.tokens when that record is trimmed. Such
 // recent tokens are also held in memory. Once there are tuning.token_run_size of them, they move into a run
@@ -8,6 +9,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "coordinator/capacity/capacity.h"
 #include "coordinator/log/token_run.h"
 #include "coordinator/state/term.h"
 #include "segments/segment_client.h"
@@ -35,8 +37,13 @@ class TokenStore {
     uint64_t searched_position = 0;
   };
 
-  TokenStore(Term& term, const ClusterState& state, segments::SegmentClient& segments)
-      : term_(term), state_(state), segments_(segments), filters_loaded_(term.GetRuntime()) {}
+  TokenStore(Term& term, const ClusterState& state, const Capacity& capacity,
+             segments::SegmentClient& segments)
+      : term_(term),
+        state_(state),
+        capacity_(capacity),
+        segments_(segments),
+        filters_loaded_(term.GetRuntime()) {}
 
   // Indexes the tokens of a row of state.tokens or state.log. Rows must be added in position order.
   void AddRecord(const pb::LogRecord& record);
@@ -58,12 +65,16 @@ class TokenStore {
   Task<> DeleteExpiredTokens();
 
  private:
+  Duration GetRetention() const;
+  // Returns the end of the runs that have expired, or that must yield their room to newer tokens.
+  uint64_t FindObsoleteRunsEnd() const;
   Task<> LoadFilters();
   Task<std::string> ReadRunSection(uint64_t run_key, uint64_t section);
   Task<> StoreFrozenTokens(uint64_t last_position);
 
   Term& term_;
   const ClusterState& state_;
+  const Capacity& capacity_;
   segments::SegmentClient& segments_;
   TokenSet recent_;
   // The tokens of the newest run. They stay until the next DeleteExpiredTokens, for the batches that searched

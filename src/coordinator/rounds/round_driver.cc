@@ -140,7 +140,9 @@ bool RoundDriver::IsGcDue() const {
   Duration interval = GetGcInterval();
   if (retention_.AreDisksFull() || space_gate_.IsRoundWaiting())
     interval = std::min<Duration>(interval, term_.GetConfig().failure_timeout);
-  return term_.GetTime() - last_gc_time_ >= interval &&
+  // Terms may be shorter than any delay. A wrong clock costs at most one early advance in each.
+  const Duration stored_age = (term_.GetRuntime().GetUnixTimeMs() - state_.head.gc_time_ms()) * 1ms;
+  return std::max(term_.GetTime() - last_gc_time_, stored_age) >= interval &&
          term_.GetGcHolds().CanAdvanceGeneration(state_.head.gc_generation());
 }
 
@@ -160,6 +162,7 @@ Task<> RoundDriver::TrimMetadata() {
     is_trim_complete_ = retention_.TrimDeltas(transaction);
     if (!IsGcDue()) return;
     transaction.head.set_gc_generation(transaction.head.gc_generation() + 1);
+    transaction.head.set_gc_time_ms(term_.GetRuntime().GetUnixTimeMs());
     last_gc_time_ = term_.GetTime();
   });
   last_trim_time_ = term_.GetTime();

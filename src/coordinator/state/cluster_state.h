@@ -73,12 +73,12 @@ class ClusterState {
 
   bool IsGcGenerationOpen(uint64_t generation) const { return generation + 1 >= head.gc_generation(); }
 
-  // Returns the end of the rows that were written more than kRetentionPeriod ago.
+  // Returns the end of the rows that were written more than `period` ago.
   template <typename Message>
-  uint64_t FindExpiredEnd(const Table<Message>& table) const {
+  uint64_t FindExpiredEnd(const Table<Message>& table, Duration period = kRetentionPeriod) const {
     uint64_t end_key = 0;
     for (const auto& [key, row] : table.rows) {
-      if (Duration(head.uptime_ns() - row.uptime_ns()) < kRetentionPeriod) break;
+      if (Duration(head.uptime_ns() - row.uptime_ns()) < period) break;
       end_key = key + 1;
     }
     return end_key;

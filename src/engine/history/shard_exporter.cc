@@ -32,7 +32,8 @@ ShardExporter::ShardExporter(Runtime& runtime, segments::SegmentClient& segments
       fetch_manifest_(std::move(fetch_manifest)),
       config_(config),
       tuning_(tuning),
-      idle_timeout_(std::min<Duration>(kMaxIdleTimeout, config.erase_timeout / 4)),
+      max_age_(config.erase_timeout / 4),
+      idle_timeout_(std::min(kMaxIdleTimeout, max_age_)),
       load_lock_(runtime) {}
 
 Task<> ShardExporter::AddEntries(const pb::ExportRequest& request, pb::RecoveryManifest manifest,
@@ -100,6 +101,7 @@ Task<pb::ExportReply> ShardExporter::ReadPages(const pb::ExportRequest& request,
       if (cached.buckets) co_return;
       if (request.cursor() != 0) CountProbe("export_resumed");
       cached.buckets = co_await LoadBuckets(request);
+      cached.max_expire_time = runtime_.GetMonotonicTime() + max_age_;
     });
   }
   pb::ExportReply reply;
@@ -138,7 +140,7 @@ Task<pb::ExportReply> ShardExporter::ExportShard(pb::ExportRequest request) {
   const Duration now = runtime_.GetMonotonicTime();
   --cached->call_count;
   call_ended_.NotifyAll();
-  if (!reply.IsOk()) {
+  if (!reply.IsOk() || now >= cached->max_expire_time) {
     // After an unreadable row, the retry must load the shard again.
     ForgetShard(key, *cached);
     cached->expire_time = now;
@@ -148,6 +150,7 @@ Task<pb::ExportReply> ShardExporter::ExportShard(pb::ExportRequest request) {
     // The longer the call took, the likelier has its client timed out, and will repeat it.
     cached->expire_time = now + std::min(now - start_time, idle_timeout_);
   }
+  cached->expire_time = std::min(cached->expire_time, cached->max_expire_time);
   co_return std::move(reply.GetValue());
 }
 

@@ -8,8 +8,8 @@
 namespace snapknn::engine {
 
 // The first request for a shard reads its segments into ExportBuckets. Those serve the following pages, and
-// are dropped soon after the last page, or after an idle timeout. They are only a cache, so any node serves
-// any cursor. The methods run on the event loop.
+// are dropped soon after the last page, after an idle timeout, or at a maximum age. They are only a cache, so
+// any node serves any cursor. The methods run on the event loop.
 class ShardExporter {
  public:
   using ManifestFetcher = std::function<Task<pb::RecoveryManifest>(pb::ManifestRequest, std::stop_token)>;
@@ -29,6 +29,7 @@ class ShardExporter {
     std::unique_ptr<ExportBuckets> buckets;
     size_t call_count = 0;
     Duration expire_time{};
+    Duration max_expire_time = Duration::max();  // It is set once the buckets are loaded.
   };
 
   Task<std::unique_ptr<ExportBuckets>> LoadBuckets(const pb::ExportRequest& request);
@@ -45,7 +46,8 @@ class ShardExporter {
   const ManifestFetcher fetch_manifest_;
   const ClusterConfig config_;
   const Tuning tuning_;
-  // The buckets may be spilled and may hold deleted users, so this is shorter than config.erase_timeout.
+  // The buckets may be spilled and may hold deleted users, so both are shorter than config.erase_timeout.
+  const Duration max_age_;
   const Duration idle_timeout_;
   // One shard loads at a time, which bounds the memory and the threads that exports take.
   StateLock load_lock_;

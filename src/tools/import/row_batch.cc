@@ -66,6 +66,16 @@ class RowChecker {
   const RowRules& rules_;
 };
 
+// A writer that flattens objects leaves the column itself null, which would clear the labels or the filter.
+void RequireNoPartOfLabelColumn(const RowSource& source, std::string_view column) {
+  const std::string& name = source.label_column;
+  if (name.empty() || !column.starts_with(name) || !column.substr(name.size()).starts_with('.')) return;
+  throw Error(ErrorCode::kInvalid,
+              "the column {} is a flattened part of {}, and cannot be read: write each value whole into that "
+              "column, as pandas.json_normalize does with max_level=0, or drop the part with {}",
+              formats::QuoteText(column), formats::QuoteText(name), source.ignore_flag);
+}
+
 }  // namespace
 
 int64_t ConvertRestoredTime(const RowRules& rules, int64_t time_ms) {
@@ -81,11 +91,12 @@ RowBatch ReadRowBatch(const RowSource& source, const formats::TableChunk& chunk,
   UnreadTimeChecker time_checker(source, rules.expire_column, rules.ignored_columns, batch.time_summary);
   batch.vectors.reserve(row_count_hint * rules.space.dimension);
   const auto add_unread_column = [&](std::string_view column) {
-    if (batch.unread_columns.size() < kMaxUnreadColumnCount && !batch.unread_columns.contains(column) &&
-        FindEnclosingName(rules.ignored_columns, column) == nullptr &&
-        FindEnclosingName(source.ignored_columns, column) == nullptr) {
-      batch.unread_columns.emplace(column);
-    }
+    if (batch.unread_columns.contains(column) ||
+        FindEnclosingName(rules.ignored_columns, column) != nullptr ||
+        FindEnclosingName(source.ignored_columns, column) != nullptr)
+      return;
+    RequireNoPartOfLabelColumn(source, column);
+    if (batch.unread_columns.size() < kMaxUnreadColumnCount) batch.unread_columns.emplace(column);
   };
   chunk([&](const formats::TableRow& row) {
     checker.CheckVector(row.vector);

@@ -173,6 +173,7 @@ std::vector<RowSource> ListRowSources(RowKind kind, const InputFiles& files,
         sources.emplace_back(RowSource{.kind = kind, .name = paths[index], .is_array = is_array(format)});
     AddPartitions(paths[index], source);
     source.has_labels = !files.labels.empty() || !files.label_column.empty();
+    source.label_column = files.label_column;
     source.ignored_columns = files.ignored_columns;
     source.ignore_flag = options.flag_prefix + "ignore-column";
     if (source.is_array) {

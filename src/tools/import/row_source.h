@@ -50,8 +50,9 @@ struct RowSource {
   RowKind kind = RowKind::kItem;
   std::string name;
   bool is_array = false;
-  bool has_ids = true;      // Otherwise the row indices are the IDs.
-  bool has_labels = false;  // A flag has selected the labels of its items, or the filters of its users.
+  bool has_ids = true;       // Otherwise the row indices are the IDs.
+  bool has_labels = false;   // A flag has selected the labels of its items, or the filters of its users.
+  std::string label_column;  // It is InputFiles::label_column.
   // The expire times come unchanged from an export or a backup.
   bool has_exported_times = false;
   // Spark and Hive store these columns in directory names such as day=1, and not in the files.
