@@ -4,12 +4,14 @@
 #include "engine/history/shard_compactor.h"
 #include "engine/history/shard_exporter.h"
 #include "engine/shard/change_encoder.h"
+#include "node/call_limiter.h"
 #include "node/election.h"
 #include "node/evacuation.h"
 #include "node/lookup/lookup_service.h"
 #include "node/lookup/redirect.h"
 #include "node/metadata_monitor.h"
 #include "node/readiness_checker.h"
+#include "node/record_waiter.h"
 #include "node/search/search_executor.h"
 #include "node/search/searchable_cluster.h"
 #include "node/write/write_batcher.h"
@@ -154,22 +156,25 @@ class ClusterNode : public Node {
     // The client has allowed for a wait as long as its timeout.
     const RequestAgeLimits limits{.max_age = std::max(kMaxRequestAge, ConvertTimeout(request.timeout_ms()))};
     const pb::SnapshotRecord cutoff = co_await RetryCall<pb::SnapshotRecord>(deadline, stop, [&] {
-      return link_.CallWithFence<pb::SnapshotRecord>(rpc::Method::kTakeSnapshot, request,
-                                                     RequireRecentRequest(origin, limits),
-                                                     GetCallTimeout(deadline));
+      RequireRecentRequest(origin, limits);
+      return ForwardCall<pb::SnapshotRecord>(
+          rpc::Method::kTakeSnapshot, GetCallTimeout(deadline), [&](Duration timeout) {
+            return link_.CallWithFence<pb::SnapshotRecord>(rpc::Method::kTakeSnapshot, request,
+                                                           RequireRecentRequest(origin, limits), timeout);
+          });
     });
     pb::RecordRequest record_request;
     record_request.set_snapshot(cutoff.snapshot());
-    co_return co_await WaitForRecord(record_request, deadline, stop);
+    co_return co_await record_waiter_.WaitForRecord(record_request, deadline, stop);
   }
 
   Task<pb::SnapshotRecord> GetRecord(pb::RecordRequest request, std::stop_token stop) override {
     if (request.has_position()) {
       const Duration deadline = runtime_.GetMonotonicTime() + ConvertTimeout(request.timeout_ms());
-      co_return co_await WaitForRecord(request, deadline, stop);
+      co_return co_await record_waiter_.WaitForRecord(request, deadline, stop);
     }
     request.clear_timeout_ms();
-    co_return co_await TranslateErrors(FetchRecord(request, failure_timeout_));
+    co_return co_await FetchRecord(request, failure_timeout_);
   }
 
   Task<pb::SnapshotHistory> GetHistory(pb::HistoryRequest request) override {
@@ -294,9 +299,10 @@ class ClusterNode : public Node {
       co_await RefuseRequest(*requirement);
     // If the client still waits after this heartbeat, any later action of that client has a later heartbeat.
     co_await RefreshPublication();
-    const Duration now = RequireRecentRequest(origin, {.grace_period = 0s});
-    co_await TranslateErrors(
-        link_.CallWithFence<pb::Empty>(rpc::Method::kAdminister, request, now, failure_timeout_));
+    co_await ForwardCall<pb::Empty>(rpc::Method::kAdminister, failure_timeout_, [&](Duration timeout) {
+      const Duration now = RequireRecentRequest(origin, {.grace_period = 0s});
+      return link_.CallWithFence<pb::Empty>(rpc::Method::kAdminister, request, now, timeout);
+    });
   }
 
   Task<> EvacuateNode(Duration timeout, std::stop_token stop) override {
@@ -345,9 +351,29 @@ class ClusterNode : public Node {
     co_return std::move(result.GetValue());
   }
 
+  // Runs a call to the coordinator on behalf of a client, within the limit of its method. `call` gets what
+  // remains of `timeout`.
+  template <typename Reply>
+  Task<Reply> ForwardCall(rpc::Method method, Duration timeout, std::function<Task<Reply>(Duration)> call) {
+    const Duration deadline = runtime_.GetMonotonicTime() + timeout;
+    CallLimiter& limiter =
+        call_limiters_
+            .try_emplace(method, runtime_, std::bind_front(&CoordinatorLink::GetLiveNodeCount, &link_))
+            .first->second;
+    // A call that started just before its deadline would leave the coordinator with work for nobody.
+    const CallLimiter::Slot slot = co_await limiter.AcquireSlot(timeout * 3 / 4);
+    if (!slot) {
+      throw Error(ErrorCode::kTryAgain, "the request has waited {} ms behind others for the coordinator",
+                  timeout * 3 / 4 / 1ms);
+    }
+    co_return co_await TranslateErrors(call(deadline - runtime_.GetMonotonicTime()));
+  }
+
   template <typename Reply>
   Task<Reply> CallCoordinator(rpc::Method method, const google::protobuf::MessageLite& request) {
-    return TranslateErrors(link_.Call<Reply>(method, request, {failure_timeout_}));
+    return ForwardCall<Reply>(method, failure_timeout_, [this, method, &request](Duration timeout) {
+      return link_.Call<Reply>(method, request, {timeout});
+    });
   }
 
   Task<pb::RecoveryManifest> FetchManifest(pb::ManifestRequest request, std::stop_token stop) {
@@ -386,21 +412,19 @@ class ClusterNode : public Node {
     if (!is_observed) co_await RefreshPublication();
   }
 
-  Task<pb::SnapshotRecord> FetchRecord(pb::RecordRequest request, Duration timeout,
-                                       std::stop_token stop = {}) {
-    auto record = co_await link_.Call<pb::SnapshotRecord>(rpc::Method::kGetRecord, request, {timeout, stop});
+  // Only the record waiter's one poll waits at the coordinator, and no other call queues behind it.
+  Task<pb::SnapshotRecord> FetchRecord(pb::RecordRequest request, Duration timeout) {
+    const auto call = [&](Duration remaining_time) {
+      return link_.Call<pb::SnapshotRecord>(rpc::Method::kGetRecord, request, {remaining_time});
+    };
+    pb::SnapshotRecord record;
+    if (request.timeout_ms() > 0) {
+      record = co_await TranslateErrors(call(timeout));
+    } else {
+      record = co_await ForwardCall<pb::SnapshotRecord>(rpc::Method::kGetRecord, timeout, call);
+    }
     co_await ObserveSnapshot(record.snapshot());
     co_return record;
-  }
-
-  // Waits at the coordinator in short calls, so that the wait continues through a failover.
-  Task<pb::SnapshotRecord> WaitForRecord(pb::RecordRequest request, Duration deadline, std::stop_token stop) {
-    co_return co_await RetryCall<pb::SnapshotRecord>(deadline, stop, [&] {
-      const Duration wait =
-          std::clamp<Duration>(deadline - runtime_.GetMonotonicTime(), 0s, 10 * failure_timeout_);
-      request.set_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
-      return FetchRecord(request, wait + failure_timeout_ / 3, stop);
-    });
   }
 
   const NodeOptions options_;
@@ -433,6 +457,8 @@ class ClusterNode : public Node {
   DiskTester disk_tester_{runtime_, directory_};
   CoordinatorLink link_{options_, environment_, rpc_,           engine_,
                         store_,   segments_,    revision_file_, disk_tester_};
+  std::map<rpc::Method, CallLimiter> call_limiters_;
+  RecordWaiter record_waiter_{runtime_, failure_timeout_, std::bind_front(&ClusterNode::FetchRecord, this)};
   Election election_{
       {runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning, revision_file_},
       link_,

@@ -1,10 +1,16 @@
 """The coordinator's own state stays within --memory-limit."""
 
+import contextlib
+import resource
+
 import numpy as np
 import pytest
 
+from tests.regression.test_front_end_memory import open_connection
 from tests.regression.test_round_memory import LimitedCluster
 from tests.support.client import call_with_retries, parse_record, wait_until
+from tests.support.processes import find_coordinator
+from tests.support.write import Write
 from tests.tools.rows import run_command
 
 LIMIT_BYTES = 100 * 10**6
@@ -24,6 +30,26 @@ def test_backup_of_the_most_offsets(start_cluster, tmp_path):
     are_offsets_correct = parse_record(reply) == offsets
     assert are_offsets_correct
     run_command(cluster.cluster, "backup", "--directory", tmp_path / "backup")
+    cluster.check_peak_memory()
+
+
+def test_waits_for_a_position_take_no_memory_of_the_coordinator(start_cluster):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    cluster = LimitedCluster(start_cluster, LIMIT_BYTES, node_count=4, dimension=1)
+    cluster.write_vectors("item", cluster.draw_vectors(1))
+    cluster.take_snapshot()
+    position = cluster.client.send_write(Write(expired_item_ids=[0]))
+    coordinator = find_coordinator(cluster.cluster)
+    initial_bytes = coordinator.read_peak_resident_bytes()
+    other_nodes = [node for node in cluster.cluster.list_processes("node") if node != coordinator]
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(node.endpoint)) for node in 1500 * other_nodes]
+        for connection in connections:
+            connection.sendall(f"KNN.INFO POSITION {position}\r\n".encode())
+        cluster.take_snapshot()
+        assert {connection.recv(1) for connection in connections} == {b"*"}
+    assert coordinator.read_peak_resident_bytes() < initial_bytes + 8 * 10**6
     cluster.check_peak_memory()
 
 

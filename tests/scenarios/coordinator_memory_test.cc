@@ -2,7 +2,9 @@
 #include <fmt/format.h>
 
 #include "coordinator/state/cluster_state.h"
+#include "node/call_limiter.h"
 #include "protocol/records.h"
+#include "protocol/row_counts.h"
 #include "scenarios/cluster_fixture.h"
 
 namespace snapknn::node::coordinator_memory_test {
@@ -69,6 +71,75 @@ TEST_P(CoordinatorMemoryTest, FewChangesOfAllNodesShareOneSegment) {
   EXPECT_GT(records[0].segments().deltas(0).shards_size(), 4 * kNodeCount);
 }
 
+class PacedWriteMemoryTest : public ClusterFixture {
+ protected:
+  static constexpr size_t kWriteCount = 300;
+
+  // The rounds stall behind a large write, so the pacer admits no further users.
+  void SetUp() override {
+    ClusterFixture::SetUp();
+    pb::AdminRequest request;
+    request.set_snapshot_interval_ms(30'000);
+    const auto set_interval = [request](Node& node) -> Task<bool> {
+      co_await node.RunAdminAction(request);
+      co_return true;
+    };
+    ASSERT_TRUE(RunCall(cluster_->CallNode<bool>(coordinator_, set_interval)).IsOk());
+    for (const size_t machine : cluster_->GetMachines())
+      cluster_->GetConditions(machine).min_busy_job_duration = 1min;
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(coordinator_, CreateUsers(60'000)))), "OK");
+    AdvanceTime(2s);
+  }
+
+  pb::WriteRequest CreateUsers(size_t count) {
+    pb::WriteRequest request;
+    for (size_t row = 0; row < count; ++row) {
+      AppendValue(*request.mutable_user_ids(), ++last_id_);
+      AppendValue(*request.mutable_user_vectors(), static_cast<float>(last_id_));
+    }
+    return request;
+  }
+
+  // Each write has a connection of its own.
+  void StartWrites() {
+    const auto start_writes = [this](Node& node) -> Task<bool> {
+      for (uint64_t connection_id = 1; connection_id <= kWriteCount; ++connection_id) {
+        node.StartWrite(
+            CreateUsers(3000),
+            [this](const Result<uint64_t>& result) { results_.push_back(DescribeResult(result)); },
+            {.connection_id = connection_id, .may_be_abandoned = [this] { return are_clients_gone_; }});
+      }
+      co_return true;
+    };
+    ASSERT_TRUE(RunCall(cluster_->CallNode<bool>(GetPeer(0), start_writes)).IsOk());
+  }
+
+  std::vector<std::string> results_;
+  bool are_clients_gone_ = false;
+};
+
+TEST_P(PacedWriteMemoryTest, WritesWaitOnTheirNodeUntilTheirClientsLeave) {
+  constexpr size_t kCallCount = CallLimiter::kClusterCallCount / kNodeCount;
+  const uint64_t initial_count = GetProbeCounts()["write_paced"];
+  StartWrites();
+  AdvanceTime(2s);
+  EXPECT_EQ(GetProbeCounts()["write_paced"] - initial_count, kCallCount);
+  EXPECT_THAT(results_, testing::IsEmpty());
+  are_clients_gone_ = true;
+  AdvanceTime(2s);
+  EXPECT_THAT(results_, testing::AllOf(testing::SizeIs(kWriteCount - kCallCount),
+                                       testing::Each(StartsWith("BUSY while the request waited"))));
+}
+
+TEST_P(PacedWriteMemoryTest, BothWaitsShareOneTimeout) {
+  StartWrites();
+  AdvanceTime(kMaxAdmissionWait - 1s);
+  EXPECT_THAT(results_, testing::IsEmpty());
+  AdvanceTime(2s);
+  EXPECT_THAT(results_, testing::AllOf(testing::SizeIs(kWriteCount),
+                                       testing::Each(StartsWith("BUSY the write waited 20 s"))));
+}
+
 class ChangeRecordMemoryTest : public ClusterFixture {
  protected:
   ChangeRecordMemoryTest() { scenario_.tuning.change_record_memory_bytes = 100'000; }
@@ -87,6 +158,7 @@ TEST_P(ChangeRecordMemoryTest, SnapshotsSlowDownSoThatTheirRecordsFit) {
             "OK");
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, PacedWriteMemoryTest, testing::Values(0));
 INSTANTIATE_TEST_SUITE_P(Seeds, ChangeRecordMemoryTest, testing::Values(0));
 INSTANTIATE_TEST_SUITE_P(Seeds, CoordinatorMemoryTest, testing::Values(0));
 

@@ -1,5 +1,6 @@
 #include "node/write/write_admission.h"
 
+#include "base/probe.h"
 #include "protocol/row_counts.h"
 
 namespace snapknn::node {
@@ -9,10 +10,20 @@ constexpr Duration kAllowanceLifetime = 1s;
 // The small pipelined writes of one connection share a call, up to this many rows of each kind.
 constexpr uint64_t kRowsPerCall = 256;
 
+Error CreateTimeoutError() {
+  return Error(ErrorCode::kBusy, "the write waited {} s for its turn, behind other writes of this node",
+               kMaxAdmissionWait / 1s);
+}
+
 }  // namespace
 
 WriteAdmission::WriteAdmission(Runtime& runtime, CoordinatorLink& link, Duration failure_timeout)
-    : runtime_(runtime), link_(link), failure_timeout_(failure_timeout) {
+    : runtime_(runtime),
+      link_(link),
+      failure_timeout_(failure_timeout),
+      item_calls_(runtime, std::bind_front(&CoordinatorLink::GetLiveNodeCount, &link)),
+      user_calls_(runtime, std::bind_front(&CoordinatorLink::GetLiveNodeCount, &link)),
+      burst_calls_(runtime, std::bind_front(&CoordinatorLink::GetLiveNodeCount, &link)) {
   SpawnTask(runtime_, [this] { return CancelCallsOnDisconnect(); });
 }
 
@@ -29,18 +40,19 @@ bool WriteAdmission::TakeAllowance(const pb::RowCounts& rows) {
   return true;
 }
 
-void WriteAdmission::AdmitWrite(const pb::RowCounts& rows, uint64_t connection_id,
+void WriteAdmission::AdmitWrite(const pb::RowCounts& rows, const RequestOrigin& origin,
                                 AdmissionCallback callback) {
+  const uint64_t connection_id = origin.connection_id;
   if (const auto queue = queues_.find(connection_id); queue != queues_.end()) {
-    queue->second.push_back({rows, std::move(callback)});
+    queue->second.push_back({rows, origin, std::move(callback)});
   } else if (TakeAllowance(rows)) {
     callback(std::nullopt);
   } else if (connection_id == 0) {
-    SpawnTask(runtime_, [this, rows, callback = std::move(callback)]() -> Task<> {
-      callback(co_await RequestAdmission(rows));
+    SpawnTask(runtime_, [this, rows, origin, callback = std::move(callback)]() -> Task<> {
+      callback(co_await RequestAdmission(rows, origin));
     });
   } else {
-    queues_[connection_id].push_back({rows, std::move(callback)});
+    queues_[connection_id].push_back({rows, origin, std::move(callback)});
     SpawnTask(runtime_, [this, connection_id] { return ServeQueue(connection_id); });
   }
 }
@@ -56,7 +68,7 @@ Task<> WriteAdmission::ServeQueue(uint64_t connection_id) {
       rows = total;
     }
     std::optional<Error> refusal;
-    if (!TakeAllowance(rows)) refusal = co_await RequestAdmission(rows);
+    if (!TakeAllowance(rows)) refusal = co_await RequestAdmission(rows, queue.front().origin);
     // The writes behind a refused one would each wait just as long.
     if (refusal) write_count = queue.size();
     for (; write_count > 0; --write_count, queue.pop_front()) queue.front().callback(refusal);
@@ -65,8 +77,49 @@ Task<> WriteAdmission::ServeQueue(uint64_t connection_id) {
 }
 
 // Without a coordinator the write passes, and its commit then waits for the next one or reports the cause.
-Task<std::optional<Error>> WriteAdmission::RequestAdmission(pb::RowCounts rows) {
-  if (is_stopped_ || !link_.IsConnected()) co_return std::nullopt;
+Task<std::optional<Error>> WriteAdmission::RequestAdmission(pb::RowCounts rows, RequestOrigin origin) {
+  if (!IsPacing()) co_return std::nullopt;
+  CallLimiter& limiter =
+      rows.burst_item_count() > 0 ? burst_calls_ : (rows.user_count() > 0 ? user_calls_ : item_calls_);
+  if (const CallLimiter::Slot slot = limiter.TryAcquireSlot()) co_return co_await CallPacer(rows);
+
+  CountProbe("admission_call_queued");
+  const Duration deadline = runtime_.GetMonotonicTime() + kMaxAdmissionWait;
+  std::optional<std::string> staleness;
+  const auto is_stale = [&] {
+    staleness = origin.DescribeStaleness(runtime_.GetMonotonicTime());
+    return staleness.has_value();
+  };
+  CallLimiter::Slot slot = co_await limiter.AcquireSlot(kMaxAdmissionWait, is_stale);
+  if (staleness) co_return Error(ErrorCode::kBusy, "{}", *staleness);
+  if (!slot) co_return CreateTimeoutError();
+  if (!IsPacing() || TakeAllowance(rows)) co_return std::nullopt;
+  co_return co_await CallPacerWithTimeout(rows, std::move(slot), deadline - runtime_.GetMonotonicTime());
+}
+
+Task<std::optional<Error>> WriteAdmission::CallPacerWithTimeout(pb::RowCounts rows, CallLimiter::Slot slot,
+                                                                Duration timeout) {
+  struct Call {
+    Signal finished;
+    bool is_finished = false;
+    bool is_awaited = true;
+    std::optional<Error> refusal;
+  };
+  const auto call = std::make_shared<Call>(Signal(runtime_));
+  SpawnTask(runtime_, [this, rows, call, slot = std::move(slot)]() mutable -> Task<> {
+    call->refusal = co_await CallPacer(rows);
+    call->is_finished = true;
+    call->finished.NotifyAll();
+    // The pacer has reserved these rows, so the next writes may use them.
+    if (!call->is_awaited && !call->refusal) SetAllowance(rows);
+    slot.reset();
+  });
+  if (co_await call->finished.WaitUntil([&] { return call->is_finished; }, timeout)) co_return call->refusal;
+  call->is_awaited = false;
+  co_return CreateTimeoutError();
+}
+
+Task<std::optional<Error>> WriteAdmission::CallPacer(pb::RowCounts rows) {
   const Result<pb::Empty> reply = co_await CatchError(link_.Call<pb::Empty>(
       rpc::Method::kAdmitWrites, rows, {kMaxAdmissionWait + failure_timeout_, calls_stop_.get_token()}));
   if (reply.IsOk() || reply.GetError().GetCode() != ErrorCode::kBusy) co_return std::nullopt;

@@ -92,19 +92,17 @@ void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callb
   }
   accepted_bytes_ += byte_count;
   const pb::WriteSummary counts = CountRows(request);
-  const uint64_t connection_id = origin.connection_id;
   pb::RowCounts rows = CreateRowCounts(counts.item_count(), counts.user_count(), counts.exclusion_count());
   rows.set_burst_item_count(
       std::min(rows.item_count(),
                burst_detector_.CountBurstItems(request.item_vectors(), runtime_.GetMonotonicTime())));
-  admission_.AdmitWrite(
-      rows, connection_id,
-      [this, write = PendingWrite{std::move(request), byte_count, std::move(callback), std::move(origin)}](
-          const std::optional<Error>& refusal) mutable {
-        if (!refusal) return EnqueueWrite(std::move(write));
-        SendReply(write, *refusal);
-        batch_finished_.NotifyAll();
-      });
+  admission_.AdmitWrite(rows, origin,
+                        [this, write = PendingWrite{std::move(request), byte_count, std::move(callback),
+                                                    origin}](const std::optional<Error>& refusal) mutable {
+                          if (!refusal) return EnqueueWrite(std::move(write));
+                          SendReply(write, *refusal);
+                          batch_finished_.NotifyAll();
+                        });
 }
 
 // A write would wait behind the disk's jobs in the storage pool, while another node could take it.
