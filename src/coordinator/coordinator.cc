@@ -290,6 +290,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   const bool is_new_process = previous == membership_.GetRecords().end() ||
                               previous->second.member.incarnation() != request.member().incarnation();
   membership_.RecordHeartbeat(request);
+  capacity_.GetOverheadEstimator().RecordProcess(request.member(), request.memory_overhead());
   const bool was_confirmed = is_confirmed_;
   // After a restart of all nodes, perhaps only the last coordinator has the newest revision, so it gets time
   // to send a heartbeat.
@@ -316,6 +317,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
     reply.set_is_restoring_copies(repair_.IsRestoringCopies(node));
   }
   reply.set_holds_share(recovery_.HoldsShare(request.member()));
+  *reply.mutable_memory_overhead() = capacity_.GetOverheadEstimator().GetOverhead(request.member().name());
   repair_.AddFullNodes(reply);
   if (const std::optional<rpc::NodeId> node = membership_.FindSuspectedNode())
     reply.set_suspected_node(*node);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "coordinator/placement/placement.h"
 #include "coordinator/rounds/list_verification.h"
 
 namespace snapknn::coordinator {
@@ -169,7 +170,8 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
                                       record.quarantine ? "is quarantined" : "is faulty but cannot be spared",
                                       fault));
     }
-    if (placed.lacks_memory() && membership_.IsLive(record.member)) {
+    if (placed.lacks_memory() && membership_.IsLive(record.member) &&
+        !(membership_.IsCoordinator(record.member) && CanSpareCoordinator(topology->GetPlacement(), node))) {
       status.add_problems(fmt::format(
           "{} holds no shards, because its share of the rows exceeds its memory: raise its --memory-limit",
           name));

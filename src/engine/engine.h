@@ -43,6 +43,8 @@ class Engine {
   uint64_t GetBallCount() const { return ball_count_; }
   // Returns the bytes of the shards that this process has loaded, and of the partitions that it has sent.
   uint64_t GetMovedBytes() const { return loads_.GetReadBytes() + sent_partition_bytes_; }
+  // Returns the part of the required memory that background work yields if the rows need it.
+  uint64_t GetTemporaryMemoryBytes() const { return images_.GetMergeMemoryBytes(); }
   // Describes the background loads and the lost rows, for a heartbeat.
   pb::CopyReport ReportCopies();
   // Starts the work that the loss of `node` would cause. The memory has room for that of one node, so the

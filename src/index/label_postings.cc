@@ -32,11 +32,19 @@ void LabelPostings::RemoveRow(uint32_t row, TagView labels) {
     auto& [row_count, value] = entry->second;
     if (--row_count == 0) {
       stripe.erase(entry);
+      // A table that has just doubled is 7/16 full, so a sixteenth of its slots must change between rehashes.
+      if (stripe.size() < stripe.capacity() * 3 / 8) stripe.rehash(0);
     } else if (value != kUnlisted) {
       std::vector<uint32_t>& rows = lists_[value];
       *std::ranges::find(rows, row) = rows.back();
       rows.pop_back();
-      if (row_count == 1) FreeList(std::exchange(value, rows.front()));
+      if (row_count == 1) {
+        FreeList(std::exchange(value, rows.front()));
+      } else if (rows.size() < rows.capacity() * 3 / 8) {
+        list_capacity_ -= rows.capacity();
+        rows.shrink_to_fit();
+        list_capacity_ += rows.capacity();
+      }
     }
   }
 }

@@ -12,6 +12,8 @@
 namespace snapknn::index {
 namespace {
 
+thread_local int temporary_scope_count = 0;
+
 // Calls visit(group, offset) for each label, and returns the index of the last group.
 uint32_t VisitEncodedLabels(std::string_view bytes, const auto& visit) {
   constexpr size_t kMaxBytes = 1 << 27;
@@ -38,7 +40,7 @@ class Tag::Pool {
     return *pool;
   }
 
-  uint64_t GetTotalBytes() const { return total_bytes_; }
+  uint64_t GetTotalBytes(bool is_temporary) const { return total_bytes_[is_temporary]; }
 
   Data* AcquireData(std::string_view bytes) {
     const Key key{XXH3_64bits(bytes.data(), bytes.size()), bytes};
@@ -46,8 +48,14 @@ class Tag::Pool {
     const std::lock_guard lock(stripe.mutex);
     const auto found = stripe.tags.find(key);
     if (found == stripe.tags.end()) return *stripe.tags.insert(CreateData(key)).first;
-    ++(*found)->reference_count;
-    return *found;
+    Data* data = *found;
+    ++data->reference_count;
+    if (data->is_temporary && temporary_scope_count == 0) {
+      data->is_temporary = false;
+      total_bytes_[1] -= GetCountedBytes(*data);
+      total_bytes_[0] += GetCountedBytes(*data);
+    }
+    return data;
   }
 
   void ReleaseData(Data* data) {
@@ -56,7 +64,7 @@ class Tag::Pool {
     if (--data->reference_count > 0) return;
     stripe.tags.erase(data);
     if (stripe.tags.size() < stripe.tags.capacity() / 8) stripe.tags.rehash(0);
-    total_bytes_ -= GetDataBytes(data->clause_count, data->label_count, data->byte_count) + kOverheadBytes;
+    total_bytes_[data->is_temporary] -= GetCountedBytes(*data);
     ::operator delete(data);
   }
 
@@ -89,6 +97,10 @@ class Tag::Pool {
     return sizeof(Data) + (clause_count + 1) * sizeof(uint64_t) + label_count * sizeof(Label) + byte_count;
   }
 
+  static size_t GetCountedBytes(const Data& data) {
+    return GetDataBytes(data.clause_count, data.label_count, data.byte_count) + kOverheadBytes;
+  }
+
   Stripe& GetStripe(uint64_t hash) { return stripes_[hash >> 56]; }
 
   Data* CreateData(Key key) {
@@ -96,9 +108,13 @@ class Tag::Pool {
     uint32_t label_count = 0;
     const uint32_t clause_count = VisitEncodedLabels(bytes, [&](uint32_t, size_t) { ++label_count; });
     const size_t data_bytes = GetDataBytes(clause_count, label_count, bytes.size());
-    total_bytes_ += data_bytes + kOverheadBytes;
-    auto* data = new (::operator new(data_bytes))
-        Data{key.hash, 1, static_cast<uint32_t>(bytes.size()), label_count, clause_count};
+    auto* data = new (::operator new(data_bytes)) Data{key.hash,
+                                                       1,
+                                                       static_cast<uint32_t>(bytes.size()),
+                                                       label_count,
+                                                       static_cast<uint16_t>(clause_count),
+                                                       temporary_scope_count > 0};
+    total_bytes_[data->is_temporary] += GetCountedBytes(*data);
     std::ranges::fill(data->GetSignatures(), 0);
     Label* next_label = data->GetLabels().data();
     VisitEncodedLabels(bytes, [&](uint32_t group, uint32_t offset) {
@@ -113,7 +129,7 @@ class Tag::Pool {
   }
 
   std::array<Stripe, 256> stripes_;
-  std::atomic<uint64_t> total_bytes_ = 0;
+  std::array<std::atomic<uint64_t>, 2> total_bytes_{};  // By Data::is_temporary.
 };
 
 // The hashes only find the labels to compare, so a collision changes no result.
@@ -141,6 +157,12 @@ void Tag::ReleaseData() {
   Pool::GetInstance().ReleaseData(data_);
 }
 
-uint64_t Tag::GetTotalBytes() { return Pool::GetInstance().GetTotalBytes(); }
+Tag::TemporaryScope::TemporaryScope() { ++temporary_scope_count; }
+
+Tag::TemporaryScope::~TemporaryScope() { --temporary_scope_count; }
+
+uint64_t Tag::GetTotalBytes() { return Pool::GetInstance().GetTotalBytes(/*is_temporary=*/false); }
+
+uint64_t Tag::GetTemporaryBytes() { return Pool::GetInstance().GetTotalBytes(/*is_temporary=*/true); }
 
 }  // namespace snapknn::index

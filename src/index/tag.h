@@ -88,7 +88,8 @@ class TagView {
     std::atomic<uint32_t> reference_count;
     uint32_t byte_count;
     uint32_t label_count;
-    uint32_t clause_count;
+    uint16_t clause_count;
+    bool is_temporary;  // The mutex of its stripe in the pool guards it.
   };
 
   Data* data_ = nullptr;
@@ -117,8 +118,19 @@ class Tag : public TagView {
     if (!IsEmpty()) ReleaseData();
   }
 
-  // Returns the memory of all tags of this process.
+  // The tags that a thread adds to the process while it has this object are temporary, until they are
+  // constructed from their encoding elsewhere.
+  class TemporaryScope {
+   public:
+    TemporaryScope();
+    TemporaryScope(const TemporaryScope&) = delete;
+    TemporaryScope& operator=(const TemporaryScope&) = delete;
+    ~TemporaryScope();
+  };
+
+  // Returns the memory of all tags of this process, apart from the temporary ones.
   static uint64_t GetTotalBytes();
+  static uint64_t GetTemporaryBytes();
 
  private:
   class Pool;

@@ -142,6 +142,8 @@ pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
   *heartbeat_.mutable_revision() = revision_file_.GetRevision();
   heartbeat_.set_sequence(heartbeat_.sequence() + 1);
   heartbeat_.set_unix_time_ms(runtime_.GetUnixTimeMs());
+  heartbeat_.clear_min_send_time_ns();
+  if (coordinator_clock_reading_) heartbeat_.set_min_send_time_ns(CreateFence(now).deadline_ns());
   // The interval follows the coordinator's failure timeout, which may be far longer than this node's.
   heartbeat_.set_is_missing_replies(now - last_reply_time_ > std::max(failure_timeout_, 5 * interval_));
   heartbeat_.set_corrupt_segment_count(store_.GetCorruptSegmentCount());
@@ -175,6 +177,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   evacuation_refusal_ = reply.evacuation_refusal();
   accepted_heartbeat_time_ = send_time;
   heartbeat_.set_is_restoring_copies(reply.is_restoring_copies());
+  *heartbeat_.mutable_memory_overhead() = reply.memory_overhead();
   has_held_share_ |= reply.holds_share();
   *heartbeat_.mutable_fault() = reply.fault();
   if (!GetDiskQuarantineCause().empty()) changed_.NotifyAll();

@@ -55,6 +55,9 @@ class ClusterNode : public Node {
       // Images yield their space to segments, so the coordinator may count it as free.
       const uint64_t image_bytes = image_directory_.GetImageBytes();
       usage.set_disk_bytes(std::max(usage.disk_bytes(), image_bytes + store_.GetDiskBytes()) - image_bytes);
+      usage.set_required_memory_bytes(
+          usage.required_memory_bytes() -
+          std::min(usage.required_memory_bytes(), engine_.GetTemporaryMemoryBytes()));
       usage.set_image_bytes(image_bytes);
       usage.set_spilled_bytes(row_cache_.GetSpilledBytes());
     });

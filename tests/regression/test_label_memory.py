@@ -72,9 +72,11 @@ def test_distinct_labels_are_refused_at_the_capacity_until_they_are_removed(star
     client.take_snapshot()
     if kind == "user":
         client.take_snapshot()  # The previous snapshot is readable, so the node holds its filters until now.
-    # Before the node has reported its memory, the gauge follows the row counts alone.
-    time.sleep(REPORT_DELAY_S)
-    assert client.get_status()["memory_capacity_used"] < 0.7
+    # The bound holds at once, and also when the node has reported the memory that it still holds.
+    end_time = time.monotonic() + REPORT_DELAY_S
+    while time.monotonic() < end_time:
+        assert client.get_status()["memory_capacity_used"] < 0.7
+        time.sleep(0.1)
 
 
 def test_equal_labels_are_stored_once_and_their_items_can_all_be_updated(start_limited_cluster):
@@ -124,11 +126,8 @@ def test_copies_for_new_categories_stay_within_the_capacity(start_limited_cluste
 
     insert_items(0, 400)  # A label needs 256 items to become a category.
     user_count = 1000
-    while write_users(user_count - 1000) < 0.7:
+    while (initial_fraction := write_users(user_count - 1000)) < 0.7:
         user_count += 1000
-    # Until then, the gauge may count the loaded rows twice: as rows, and as the node's measured overhead.
-    time.sleep(REPORT_DELAY_S)
-    initial_fraction = client.get_status()["memory_capacity_used"]
     initial_bytes = client.take_snapshot().statistics["label_memory_bytes"]
     insert_items(400, 1000)
     # A ball gets its copies with its next search.

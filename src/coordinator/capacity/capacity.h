@@ -2,6 +2,8 @@
 // node or a failure domain. docs/internals/limits.md describes the rules.
 #pragma once
 
+#include <deque>
+
 #include "coordinator/capacity/list_budget_policy.h"
 #include "coordinator/placement/memory_skew_trigger.h"
 
@@ -19,6 +21,11 @@ class Capacity {
 
   // Takes the name and the latest reported usage of each live node. Call it several times per second.
   void RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes);
+
+  MemoryOverheadEstimator& GetOverheadEstimator() { return model_.GetOverheadEstimator(); }
+  // Sets `lacks_memory` of the coordinator if the model spares it, and returns that node or kNoNode. It
+  // follows MarkMembersThatLackMemory.
+  rpc::NodeId MarkSparedCoordinator(pb::Placement& placement) const;
 
   const CapacityModel& GetModel() const { return model_; }
   SegmentSpace& GetSegmentSpace() { return space_; }

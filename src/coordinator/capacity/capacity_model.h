@@ -6,21 +6,18 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <functional>
 #include <map>
 #include <span>
 #include <vector>
 
 #include "base/runtime.h"
+#include "coordinator/capacity/memory_overhead.h"
 #include "coordinator/models/node_usage.h"
 #include "coordinator/state/backlog.h"
 #include "coordinator/state/cluster_state.h"
 
 namespace snapknn::coordinator {
-
-// A heartbeat reports growth after the node's window, and after its own delay.
-constexpr Duration kReportDelay = kRequiredMemoryWindow + 1s;
 
 bool HasSeveralRegions(const rpc::Topology& topology);
 // Adds the rows of `backlog` to `future`, whose stored labels are those of `head`.
@@ -37,7 +34,7 @@ struct Resources {
   size_t row_holder_count = 0;        // These nodes hold the shards and the partitions.
   double surviving_holder_count = 0;  // This many of them remain after the loss.
   double usable_memory_bytes = 0;
-  // Shards are spread evenly, so what the fullest node lacks beside its rows is unusable on every node.
+  // Shards are spread evenly, so what the fullest holder lacks beside its rows is unusable on every holder.
   double unusable_memory_bytes = 0;
   std::string fullest_node_name;
   double memory_limit_bytes = 0;   // Of the fullest node.
@@ -95,6 +92,10 @@ class CapacityModel {
 
   // Takes the name and the latest reported usage of each live node. Call it several times per second.
   void RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes);
+  MemoryOverheadEstimator& GetOverheadEstimator() { return overheads_; }
+  // Returns the coordinator if its state would cost the cluster more capacity than its share of the rows
+  // adds, and otherwise kNoNode. The resources then leave it out, so the placement must give it no rows.
+  rpc::NodeId GetSparedCoordinator() const { return spared_coordinator_; }
   // Returns false if no live node has sent a heartbeat to this coordinator.
   bool EnsureUsage() const;
   // Returns the reports of the last RecordUsage that have a memory limit.
@@ -103,7 +104,9 @@ class CapacityModel {
   const Resources& GetResources() const { return resources_; }
   // Leaves out the nodes that are draining, and the node `drained_name`. A node in `assumed_usages` counts as
   // live with that usage, or as down if it is null.
-  Resources SumResources(std::string_view drained_name = "", const UsagesByName& assumed_usages = {}) const;
+  Resources SumResources(std::string_view drained_name = "", const UsagesByName& assumed_usages = {}) const {
+    return SumResources(drained_name, assumed_usages, spared_coordinator_);
+  }
   // While the node `name` is down, it then counts as having the largest disk.
   void ForgetDiskLimit(std::string_view name) { disk_limits_by_name_.erase(std::string(name)); }
   double GetCopyCount() const;
@@ -159,6 +162,18 @@ class CapacityModel {
  private:
   // A node that has never reported to this coordinator is assumed to have the largest disk.
   uint64_t GetLastDiskLimit(const std::string& name) const;
+  struct Holder {
+    const pb::NodeStatus* report;
+    double unusable_bytes;  // Its overhead beyond kOverheadFraction.
+  };
+
+  void RecordOverheads(Duration now);
+  void UpdateSparedCoordinator(Duration now);
+  // The node `spared_node` holds no rows, and does not count as the loss that the cluster keeps room for.
+  Resources SumResources(std::string_view drained_name, const UsagesByName& assumed_usages,
+                         rpc::NodeId spared_node) const;
+  // Sets the sizes that the memory of `holders` limits, of which `survivor_count` remain after a loss.
+  void SetMemoryLimits(std::span<const Holder> holders, double survivor_count, Resources& resources) const;
   // Sets the sizes that the fullest disk of `nodes` limits. Without `counts_skew`, rows spill evenly.
   void SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count, bool counts_skew,
                         Resources& resources) const;
@@ -176,8 +191,9 @@ class CapacityModel {
   uint64_t usage_epoch_ = 0;  // Of the last RecordUsage.
   std::vector<pb::NodeStatus> reports_;
   std::map<std::string, uint64_t> disk_limits_by_name_;
-  // RowBytes::required_memory at each recent RecordUsage. The reports include only the oldest for certain.
-  std::deque<std::pair<Duration, double>> required_memory_history_;
+  MemoryOverheadEstimator overheads_;
+  rpc::NodeId spared_coordinator_ = rpc::kNoNode;
+  Duration spare_start_time_{};
   Resources resources_;
   mutable SegmentSizes segment_sizes_;
 };

@@ -4,6 +4,7 @@
 
 #include "coordinator/capacity/capacity_model.h"
 #include "coordinator/models/disk_sizes.h"
+#include "coordinator/placement/placement.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -25,13 +26,51 @@ bool HasSeveralRegions(const rpc::Topology& topology) {
 
 void CapacityModel::RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes) {
   usage_epoch_ = state_.topology->GetEpoch();
-  required_memory_history_.emplace_back(now, EstimateClusterBytes(state_.head).required_memory);
-  while (now - required_memory_history_.front().first > kReportDelay) required_memory_history_.pop_front();
   has_usage_ = !live_nodes.empty();
   reports_ = std::move(live_nodes);
   std::erase_if(reports_, [](const pb::NodeStatus& node) { return node.memory_limit_bytes() == 0; });
   for (const pb::NodeStatus& node : reports_) disk_limits_by_name_[node.name()] = node.disk_limit_bytes();
+  RecordOverheads(now);
+  UpdateSparedCoordinator(now);
   resources_ = SumResources();
+}
+
+void CapacityModel::RecordOverheads(Duration now) {
+  const rpc::Topology& topology = *state_.topology;
+  const auto holds_share = [&](rpc::NodeId node) {
+    return node != rpc::kNoNode && !topology.GetMember(node).is_draining() &&
+           !topology.GetMember(node).lacks_memory();
+  };
+  const bool is_coordinator_empty = spared_coordinator_ != rpc::kNoNode && !holds_share(spared_coordinator_);
+  overheads_.RecordRows(now, EstimateClusterBytes(state_.head).required_memory,
+                        std::ranges::count_if(topology.GetLiveNodes(), holds_share),
+                        CountSurvivingMembers(topology.GetPlacement()) - is_coordinator_empty);
+  for (const pb::NodeStatus& report : reports_)
+    overheads_.RecordReport(report, holds_share(topology.FindNode(report.name())));
+}
+
+void CapacityModel::UpdateSparedCoordinator(Duration now) {
+  // Each change moves a share of the rows. These two keep that rare.
+  constexpr double kMinGainFraction = 0.05;
+  constexpr Duration kMinSpareDuration = 10min;
+  const rpc::NodeId node = state_.topology->FindNode(state_.head.coordinator_name());
+  if (!CanSpareCoordinator(state_.topology->GetPlacement(), node)) {
+    spared_coordinator_ = rpc::kNoNode;
+    return;
+  }
+  const bool is_spared = spared_coordinator_ == node;
+  const pb::Member& member = state_.topology->GetMember(node);
+  if (is_spared ? now - spare_start_time_ < kMinSpareDuration
+                : overheads_.GetOverhead(member.name()).byte_count() <=
+                      kOverheadFraction * member.memory_limit_bytes())
+    return;
+  const Resources with_share = SumResources("", {}, rpc::kNoNode);
+  const Resources without_share = SumResources("", {}, node);
+  const double gain_bytes = (without_share.usable_memory_bytes - without_share.unusable_memory_bytes) -
+                            (with_share.usable_memory_bytes - with_share.unusable_memory_bytes);
+  const double min_gain_bytes = is_spared ? 0 : kMinGainFraction * without_share.usable_memory_bytes;
+  spared_coordinator_ = gain_bytes > min_gain_bytes ? node : rpc::kNoNode;
+  if (!is_spared) spare_start_time_ = now;
 }
 
 uint64_t CapacityModel::GetLastDiskLimit(const std::string& name) const {
@@ -49,8 +88,8 @@ bool CapacityModel::EnsureUsage() const {
 
 double CapacityModel::GetCopyCount() const { return state_.topology->GetPlacement().schema().copy_count(); }
 
-Resources CapacityModel::SumResources(std::string_view drained_name,
-                                      const UsagesByName& assumed_usages) const {
+Resources CapacityModel::SumResources(std::string_view drained_name, const UsagesByName& assumed_usages,
+                                      rpc::NodeId spared_node) const {
   if (reports_.empty()) return {};
   const rpc::Topology& topology = *state_.topology;
   Resources resources;
@@ -68,7 +107,9 @@ Resources CapacityModel::SumResources(std::string_view drained_name,
   size_t member_count = 0;
   std::set<uint32_t> member_domains;
   std::vector<const pb::NodeStatus*> nodes;
-  std::vector<const pb::NodeStatus*> row_holders;
+  std::vector<Holder> holders;
+  std::vector<Holder> empty_nodes;
+  bool has_spared_node = false;
   DiskSizes member_limits;
   DiskSizes limits;
   DiskSizes free_sizes;
@@ -85,7 +126,16 @@ Resources CapacityModel::SumResources(std::string_view drained_name,
       continue;
     }
     const pb::NodeStatus& report = *nodes.emplace_back(is_assumed ? assumed->second : reports_by_node[node]);
-    if (!topology.GetMember(node).lacks_memory()) row_holders.push_back(&report);
+    const double overhead_bytes = topology.IsLive(node)
+                                      ? overheads_.GetOverhead(reports_by_node[node]->name()).byte_count()
+                                      : overheads_.ComputeMinOverheadBytes(report);
+    // Only `spared_node` decides about a coordinator that is marked for its state.
+    const bool is_empty =
+        node == spared_node || (topology.GetMember(node).lacks_memory() && node != spared_coordinator_);
+    has_spared_node |= node == spared_node;
+    (is_empty ? empty_nodes : holders)
+        .push_back(
+            {&report, std::max(0.0, overhead_bytes - kOverheadFraction * report.memory_limit_bytes())});
     const double limit_bytes = report.disk_limit_bytes();
     member_limits.AddDisk(domain, limit_bytes);
     limits.AddDisk(domain, limit_bytes);
@@ -99,46 +149,9 @@ Resources CapacityModel::SumResources(std::string_view drained_name,
   resources.survives_domain_loss = member_count - surviving_member_count > 1;
   const double survivor_count = std::min(nodes.size(), surviving_member_count);
 
-  if (row_holders.empty()) row_holders = nodes;
-  resources.row_holder_count = row_holders.size();
-  const double holder_count = std::min<double>(survivor_count, row_holders.size());
-  resources.surviving_holder_count = holder_count;
-  // The node `drained_name` still holds its rows.
-  const double row_bytes =
-      required_memory_history_.front().second / (row_holders.size() + !drained_name.empty());
-  const auto get_unusable_bytes = [&](const pb::NodeStatus* node) {
-    return std::max(0.0, node->required_memory_bytes() - kProcessBytes - row_bytes -
-                             kOverheadFraction * node->memory_limit_bytes());
-  };
-  const pb::NodeStatus* fullest_node = std::ranges::min(row_holders, {}, [&](const pb::NodeStatus* node) {
-    return ComputeRowMemoryLimit(node->memory_limit_bytes()) - get_unusable_bytes(node);
-  });
-  resources.usable_memory_bytes = holder_count * ComputeRowMemoryLimit(fullest_node->memory_limit_bytes());
-  resources.unusable_memory_bytes = holder_count * get_unusable_bytes(fullest_node);
-  resources.fullest_node_name = fullest_node->name();
-  resources.memory_limit_bytes = fullest_node->memory_limit_bytes();
-  const auto get_headroom_bytes = [](const pb::NodeStatus* node) {
-    const double limit_bytes = node->memory_limit_bytes();
-    const double max_bytes =
-        ComputeRowMemoryLimit(limit_bytes) + kProcessBytes + kOverheadFraction * limit_bytes;
-    return std::max(0.0, max_bytes - node->required_memory_bytes()) + kUnreportedItemFraction * limit_bytes;
-  };
-  resources.node_headroom_bytes = get_headroom_bytes(std::ranges::min(row_holders, {}, get_headroom_bytes));
-  if (topology.GetPlacement().plan().groups_size() > 1 && row_holders.size() > 1) {
-    // A large region fills all nodes of its group, whereas the coordinator's state fills only one node.
-    std::array<const pb::NodeStatus*, 2> largest_nodes{};
-    std::ranges::partial_sort_copy(row_holders, largest_nodes, std::greater(),
-                                   &pb::NodeStatus::required_memory_bytes,
-                                   &pb::NodeStatus::required_memory_bytes);
-    const pb::NodeStatus* group_node = largest_nodes[topology.GetMinGroupSize() > 1 ? 1 : 0];
-    double mean_bytes = 0;
-    for (const pb::NodeStatus* node : row_holders) mean_bytes += node->required_memory_bytes();
-    mean_bytes /= row_holders.size();
-    resources.skew_memory_bytes =
-        std::min(resources.unusable_memory_bytes,
-                 holder_count * std::min(get_unusable_bytes(group_node),
-                                         group_node->required_memory_bytes() - mean_bytes));
-  }
+  SetMemoryLimits(holders.empty() ? empty_nodes : holders,
+                  std::max<double>(1, std::min(nodes.size(), surviving_member_count - has_spared_node)),
+                  resources);
 
   // With three domains, a commit needs two (segments/copy_rule.h). The capacity counts on three, because
   // writers use three if they can, and on the two that a loss leaves. Both include the members that are down,
@@ -171,6 +184,43 @@ Resources CapacityModel::SumResources(std::string_view drained_name,
       free_sizes.ComputeCapacity(copy_count, commit_domain_count) - resources.free_disk_bytes;
   resources.max_segment_bytes = segment_limits.ComputeCapacity(copy_count, commit_domain_count);
   return resources;
+}
+
+void CapacityModel::SetMemoryLimits(std::span<const Holder> holders, double survivor_count,
+                                    Resources& resources) const {
+  const rpc::Topology& topology = *state_.topology;
+  resources.row_holder_count = holders.size();
+  const double holder_count = std::min<double>(survivor_count, holders.size());
+  resources.surviving_holder_count = holder_count;
+  const Holder fullest = std::ranges::min(holders, {}, [](const Holder& holder) {
+    return ComputeRowMemoryLimit(holder.report->memory_limit_bytes()) - holder.unusable_bytes;
+  });
+  resources.usable_memory_bytes = holder_count * ComputeRowMemoryLimit(fullest.report->memory_limit_bytes());
+  resources.unusable_memory_bytes = holder_count * fullest.unusable_bytes;
+  resources.fullest_node_name = fullest.report->name();
+  resources.memory_limit_bytes = fullest.report->memory_limit_bytes();
+  const auto get_required_bytes = [](const Holder& holder) -> double {
+    return holder.report->required_memory_bytes();
+  };
+  const auto get_headroom_bytes = [&](const Holder& holder) {
+    const double limit_bytes = holder.report->memory_limit_bytes();
+    const double max_bytes =
+        ComputeRowMemoryLimit(limit_bytes) + kProcessBytes + kOverheadFraction * limit_bytes;
+    return std::max(0.0, max_bytes - get_required_bytes(holder)) + kUnreportedItemFraction * limit_bytes;
+  };
+  resources.node_headroom_bytes = get_headroom_bytes(std::ranges::min(holders, {}, get_headroom_bytes));
+  if (topology.GetPlacement().plan().groups_size() <= 1 || holders.size() <= 1) return;
+  // A large region fills all nodes of its group, whereas the coordinator's state fills only one node.
+  std::array<Holder, 2> largest_holders{};
+  std::ranges::partial_sort_copy(holders, largest_holders, std::greater(), get_required_bytes,
+                                 get_required_bytes);
+  const Holder& group_holder = largest_holders[topology.GetMinGroupSize() > 1 ? 1 : 0];
+  double mean_bytes = 0;
+  for (const Holder& holder : holders) mean_bytes += get_required_bytes(holder);
+  mean_bytes /= holders.size();
+  resources.skew_memory_bytes = std::min(
+      resources.unusable_memory_bytes,
+      holder_count * std::min(group_holder.unusable_bytes, get_required_bytes(group_holder) - mean_bytes));
 }
 
 void CapacityModel::SetScratchLimits(std::span<const pb::NodeStatus* const> nodes, double survivor_count,

@@ -4,8 +4,10 @@
 
 #include "base/byte_size.h"
 #include "base/error.h"
+#include "base/probe.h"
 #include "coordinator/capacity/capacity.h"
 #include "coordinator/placement/partition_owners.h"
+#include "coordinator/placement/placement.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -30,6 +32,15 @@ bool IsSmallDisk(uint64_t limit_bytes, uint64_t median_bytes, double max_ratio =
 }
 
 }  // namespace
+
+rpc::NodeId Capacity::MarkSparedCoordinator(pb::Placement& placement) const {
+  const rpc::NodeId node = model_.GetSparedCoordinator();
+  // If too few nodes remain, the model follows with the next RecordUsage.
+  if (!CanSpareCoordinator(placement, node)) return rpc::kNoNode;
+  CountProbe("coordinator_spared");
+  placement.mutable_members(static_cast<int>(node))->set_lacks_memory(true);
+  return node;
+}
 
 void Capacity::RequireHeadroomForDrain(std::string_view name, const Backlog& backlog,
                                        const UsagesByName& absent_usages) const {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "coordinator/placement/placement.h"
 #include "partition/planner.h"
 #include "protocol/headroom.h"
@@ -178,6 +180,132 @@ TEST_F(CapacityTest, AdmittedRowsTakeNoNodeAboveThreeQuartersOfItsLimit) {
   state_.head.mutable_totals()->set_item_count(CountItems(0.6));
   RecordAndDescribe(kRequiredMemoryWindow);
   EXPECT_THAT([&] { capacity_.RequireHeadroom({}); }, ThrowsMessage<Error>(HasSubstr("memory on node-2")));
+}
+
+TEST_F(CapacityTest, FastLoadCountsOnce) {
+  AddRequiredMemory(2, 150 * kMegabyte);
+  const double overhead_share = RecordAndDescribe().memory_capacity_used();
+  ASSERT_GT(overhead_share, 0.05);
+  // Each report shows the rows of 2 s earlier.
+  for (int second = 1; second <= 12; ++second) {
+    StoreRows(CountItems(0.1 * std::clamp(second - 2, 0, 8)));
+    AddRequiredMemory(2, 150 * kMegabyte);
+    const double row_share = 0.1 * std::min(second, 8);
+    state_.head.mutable_totals()->set_item_count(CountItems(row_share));
+    EXPECT_NEAR(RecordAndDescribe(second * 1s).memory_capacity_used(), row_share + overhead_share, 1e-3)
+        << second;
+  }
+}
+
+class ReturnedNodeTest : public CapacityTest {
+ protected:
+  // The survivors keep all memory that they needed without the last node.
+  ReturnedNodeTest() {
+    const auto full_topology = state_.topology;
+    const pb::NodeStatus last_node = nodes_.back();
+    LoseLastNode();
+    StoreRows(CountItems(0.95));
+    RecordAndDescribe();
+    state_.topology = full_topology;
+    nodes_.push_back(last_node);
+  }
+};
+
+TEST_F(ReturnedNodeTest, MemoryThatTheNextLossReusesCostsNoCapacity) {
+  EXPECT_NEAR(RecordAndDescribe(1min).memory_capacity_used(), 0.95, 1e-3);
+  AddRequiredMemory(0, 100 * kMegabyte + 0.1 * kRowMemoryBytes);
+  EXPECT_NEAR(RecordAndDescribe(2min).memory_capacity_used(), 1.05, 1e-3);
+}
+
+TEST_F(ReturnedNodeTest, NextCoordinatorInheritsTheEstimates) {
+  RecordAndDescribe(1min);
+  Capacity next_capacity(config_, state_);
+  for (const pb::Member& member : state_.topology->GetPlacement().members()) {
+    next_capacity.GetOverheadEstimator().RecordProcess(
+        member, capacity_.GetOverheadEstimator().GetOverhead(member.name()));
+  }
+  next_capacity.RecordUsage(2min, nodes_);
+  EXPECT_NO_THROW(next_capacity.RequireHeadroom({.item_count = CountItems(0.04)}));
+}
+
+TEST_F(CapacityTest, MemoryOfRemovedRowsCountsAlthoughANodeWasNeverLost) {
+  StoreRows(CountItems(1));
+  RecordAndDescribe();
+  state_.head.mutable_totals()->set_item_count(CountItems(0.4));
+  const double overhead_bytes = 0.6 * 0.75 * kRowMemoryBytes - 100 * kMegabyte;
+  EXPECT_NEAR(RecordAndDescribe(1min).memory_capacity_used(), 0.4 + overhead_bytes / kRowMemoryBytes, 1e-3);
+}
+
+// These are the sizes of 1,000 local nodes on a machine of 128 GiB.
+class ThousandNodeTest : public CapacityTest {
+ protected:
+  static constexpr uint32_t kNodeCount = 1000;
+  static constexpr uint64_t kItemCount = 2'000'000;
+  static constexpr uint64_t kUserCount = 300'000;
+
+  ThousandNodeTest() {
+    CreateCluster(kNodeCount, 116 * kMegabyte, 100 * kMegabyte);
+    StoreRows(kItemCount, kUserCount);
+    state_.head.set_coordinator_name(nodes_[0].name());
+    for (size_t index = 0; index < kNodeCount; ++index)
+      nodes_[index].set_required_memory_bytes((index == 0 ? 86 : 42 + index % 5) * kMegabyte);
+  }
+
+  void ApplyMarks() {
+    EditPlacement([&](pb::Placement& placement) {
+      placement.mutable_members(0)->clear_lacks_memory();
+      capacity_.MarkSparedCoordinator(placement);
+    });
+  }
+};
+
+TEST_F(ThousandNodeTest, NewItemReachesAtMost50Nodes) {
+  EXPECT_LT(RecordAndDescribe().memory_capacity_used(), 0.1);
+  // The vectors are isotropic, and each ball crosses every region, so no data needs more copies.
+  const size_t dimension = config_.space.dimension;
+  std::mt19937 generator(1);
+  const auto draw_vectors = [&](size_t count) {
+    std::vector<float> vectors(count * dimension);
+    std::ranges::generate(vectors, [&] { return std::normal_distribution<float>()(generator); });
+    return vectors;
+  };
+  const std::vector<float> items = draw_vectors(8000);
+  const std::vector<uint64_t> ball_ids(200);
+  const std::vector<float> centers = draw_vectors(ball_ids.size());
+  const std::vector<Neighbor> bounds(ball_ids.size(), {2.0 * dimension, 0});
+  ParallelRunner runner;
+  const partition::PlannerOutput plan = partition::CreatePlan(
+      {.space = config_.space,
+       .node_count = static_cast<uint32_t>(capacity_.GetModel().GetResources().row_holder_count),
+       .item_count = kItemCount,
+       .user_count = kUserCount,
+       .item_sample = items,
+       .ball_sample = {ball_ids, centers, bounds},
+       .max_ball_copies = capacity_.ComputeMaxBallCopies(),
+       .max_node_row_count = capacity_.ComputeMaxPartitionRows(/*tolerance_share=*/0.5)},
+      runner);
+  EXPECT_THAT(plan.group_sizes, testing::Each(testing::Le(50)));
+}
+
+TEST_F(ThousandNodeTest, CoordinatorHoldsNoRowsAndTheOthersKeepRoomForALoss) {
+  const int64_t headroom_bytes = RecordAndDescribe().memory_headroom_bytes();
+  ApplyMarks();
+  EXPECT_THAT(state_.topology->GetPlacement().primaries(), testing::Each(testing::Ne(0)));
+  EXPECT_THAT(state_.topology->GetPlacement().backups(), testing::Each(testing::Ne(0)));
+  LoseLastNode();
+  EXPECT_NEAR(RecordAndDescribe(1h).memory_headroom_bytes(), headroom_bytes, 2 * kMegabyte);
+  EXPECT_EQ(capacity_.GetModel().GetResources().surviving_holder_count, kNodeCount - 2);
+}
+
+TEST_F(ThousandNodeTest, CoordinatorGetsItsShareBackOnceItsStateHasShrunk) {
+  RecordAndDescribe();
+  ApplyMarks();
+  nodes_[0].set_required_memory_bytes(40 * kMegabyte);
+  RecordAndDescribe(1min);
+  EXPECT_EQ(capacity_.GetModel().GetSparedCoordinator(), 0);
+  RecordAndDescribe(1h);
+  ApplyMarks();
+  EXPECT_THAT(state_.topology->GetPlacement().primaries(), Contains(0));
 }
 
 TEST_F(CapacityTest, MemoryIsUnevenOnlyIfOneGroupExceedsTheOthers) {

@@ -6,7 +6,8 @@
 
 namespace snapknn::coordinator {
 
-void ClusterClock::RecordReading(const std::string& name, int64_t unix_time_ms, Duration now) {
+void ClusterClock::RecordReading(const std::string& name, int64_t unix_time_ms, Duration now,
+                                 std::optional<Duration> min_send_time) {
   const auto [entry, is_first] = readings_.try_emplace(name, Reading{unix_time_ms, now, now});
   Reading& reading = entry->second;
   const bool continues_series = !is_first && IsRecent(reading, now);
@@ -15,7 +16,8 @@ void ClusterClock::RecordReading(const std::string& name, int64_t unix_time_ms, 
       std::abs(unix_time_ms - expected->GetLowerBoundMs(now)) > failure_timeout_ / 1ms)
     last_jump_time_ = now;
   reading = {unix_time_ms, now, continues_series ? reading.series_start_time : now,
-             reading.lacks_agreement || last_jump_time_ == now};
+             reading.lacks_agreement || last_jump_time_ == now,
+             min_send_time ? std::max<Duration>(now - *min_send_time, 0s) : failure_timeout_};
 }
 
 void ClusterClock::UpdateTime(std::span<const std::string> member_names, Duration now) {
@@ -33,10 +35,31 @@ void ClusterClock::UpdateTime(std::span<const std::string> member_names, Duratio
   }
 }
 
-std::optional<int64_t> ClusterClock::GetNodeTimeMs(const std::string& name, Duration now) const {
-  const auto reading = readings_.find(name);
-  if (reading == readings_.end()) return std::nullopt;
-  return reading->second.GetLowerBoundMs(now);
+std::map<std::string, int64_t> ClusterClock::GetOffsetsMs(std::span<const std::string> member_names,
+                                                          Duration now) const {
+  const std::optional<int64_t> min_time_ms = GetMajorityTimeMs(member_names, now);
+  if (!min_time_ms) return {};
+  const auto get_max_time_ms = [&](const Reading& reading) {
+    return reading.GetUpperBoundMs(now + reading.max_delay);
+  };
+  // If most readings are late, so is the majority time, and a punctual reading is not ahead.
+  std::vector<int64_t> max_times_ms;
+  for (const std::string& name : member_names) {
+    const auto entry = readings_.find(name);
+    if (entry != readings_.end() && IsCurrent(entry->second, now))
+      max_times_ms.push_back(get_max_time_ms(entry->second));
+  }
+  std::ranges::sort(max_times_ms, std::greater());
+  const size_t majority_count = member_names.size() / 2 + 1;
+  const int64_t max_time_ms =
+      std::max(*min_time_ms, max_times_ms.size() >= majority_count ? max_times_ms[majority_count - 1]
+                                                                   : established_time_->GetUpperBoundMs(now));
+  std::map<std::string, int64_t> offsets_ms;
+  for (const auto& [name, reading] : readings_) {
+    offsets_ms[name] = std::clamp<int64_t>(0, reading.GetLowerBoundMs(now) - max_time_ms,
+                                           get_max_time_ms(reading) - *min_time_ms);
+  }
+  return offsets_ms;
 }
 
 std::vector<int64_t> ClusterClock::ListCurrentTimesMs(std::span<const std::string> member_names,

@@ -18,7 +18,9 @@ class ClusterClock {
 
   // Records a time that an earlier coordinator has established.
   void InheritTime(int64_t unix_time_ms, Duration now) { established_time_ = {unix_time_ms, now}; }
-  void RecordReading(const std::string& name, int64_t unix_time_ms, Duration now);
+  // The clock was read between `min_send_time` and `now`. The default is one failure timeout earlier.
+  void RecordReading(const std::string& name, int64_t unix_time_ms, Duration now,
+                     std::optional<Duration> min_send_time = std::nullopt);
   // Records the majority time, and which clocks agree on it. Only these results outlast the readings, because
   // a clock that was wrong when its node stopped may have been corrected since.
   void UpdateTime(std::span<const std::string> member_names, Duration now);
@@ -34,8 +36,9 @@ class ClusterClock {
   // most.
   std::optional<int64_t> GetLatestTimeMs(std::span<const std::string> member_names, Duration now) const;
 
-  // Returns a lower bound of the time that the node's clock shows, or nothing if the node has not reported.
-  std::optional<int64_t> GetNodeTimeMs(const std::string& name, Duration now) const;
+  // Returns how far each clock that has reported is ahead of the majority time at least, or behind it if
+  // negative. The delay or the age of a reading never counts. The result is empty without a majority time.
+  std::map<std::string, int64_t> GetOffsetsMs(std::span<const std::string> member_names, Duration now) const;
 
  private:
   struct Reading {
@@ -43,6 +46,7 @@ class ClusterClock {
     Duration receive_time;
     Duration series_start_time{};  // The node's readings have arrived without a timeout since then.
     bool lacks_agreement = false;  // At the last update, no majority showed about the same time.
+    Duration max_delay{};          // From the reading of the clock to receive_time.
 
     // The coordinator's monotonic clock may run up to 10% faster or slower than the clock that was read.
     int64_t GetLowerBoundMs(Duration now) const { return unix_time_ms + (now - receive_time) * 9 / 10ms; }

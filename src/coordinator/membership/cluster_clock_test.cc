@@ -36,6 +36,29 @@ Times ComputeTimes(int member_count, unsigned heard_mask, unsigned wrong_mask, i
   return {clock.GetMajorityTimeMs(names, 0s), clock.GetLatestTimeMs(names, 0s)};
 }
 
+TEST(ClusterClockTest, LateAndOldReadingsHaveNoOffsetButWrongClocksDo) {
+  const std::vector<std::string> names = {"punctual", "late", "later", "old", "ahead", "behind", "latest"};
+  for (const Duration delay : {0s, 6s, 20s}) {
+    ClusterClock clock(2min);
+    const Duration now = 100s;
+    const auto record_reading = [&](const std::string& name, Duration send_time, Duration receive_time,
+                                    int64_t error_ms = 0) {
+      clock.RecordReading(name, kTrueTimeMs + send_time / 1ms + error_ms, receive_time, send_time - 1ms);
+    };
+    record_reading("old", now - 3 * delay, now - 3 * delay);
+    record_reading("punctual", now, now);
+    for (const char* name : {"late", "later", "latest"}) record_reading(name, now - delay, now);
+    record_reading("ahead", now, now, 60'000);
+    record_reading("behind", now, now, -60'000);
+    clock.UpdateTime(names, now);
+    std::map<std::string, int64_t> offsets_ms = clock.GetOffsetsMs(names, now);
+    for (const char* name : {"punctual", "late", "later", "latest", "old"})
+      EXPECT_EQ(offsets_ms.at(name), 0) << name;
+    EXPECT_NEAR(offsets_ms.at("ahead"), 60'000, 10 + delay / 1ms);
+    EXPECT_NEAR(offsets_ms.at("behind"), -60'000, 10 + delay / 1ms);
+  }
+}
+
 TEST(ClusterClockTest, NoMinorityAdvancesTheTimeWhicheverMembersAreHeard) {
   for (int member_count = 1; member_count <= 6; ++member_count) {
     const unsigned full_mask = (1U << member_count) - 1;

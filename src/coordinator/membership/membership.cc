@@ -127,7 +127,9 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   record.is_leaving |= request.is_leaving();
   record.is_stopping |= request.is_stopping();
   if (record.is_leaving || record.is_stopping) leases_.ReleaseLease(record.member.incarnation());
-  clock_.RecordReading(record.member.name(), request.unix_time_ms(), record.last_heartbeat);
+  clock_.RecordReading(
+      record.member.name(), request.unix_time_ms(), record.last_heartbeat,
+      request.has_min_send_time_ns() ? std::optional(Duration(request.min_send_time_ns())) : std::nullopt);
   const bool has_new_corruption =
       std::exchange(record.corrupt_segment_count, request.corrupt_segment_count()) !=
       request.corrupt_segment_count();
@@ -432,13 +434,7 @@ int64_t Membership::GetClusterTimeMs() const {
 }
 
 std::map<std::string, int64_t> Membership::GetClockOffsetsMs() const {
-  std::map<std::string, int64_t> offsets_ms;
-  const std::optional<int64_t> majority_time_ms = GetMajorityTimeMs();
-  for (const auto& [name, record] : records_) {
-    const std::optional<int64_t> node_time_ms = clock_.GetNodeTimeMs(name, term_.GetTime());
-    if (majority_time_ms && node_time_ms) offsets_ms[name] = *node_time_ms - *majority_time_ms;
-  }
-  return offsets_ms;
+  return clock_.GetOffsetsMs(ListMemberNames(), term_.GetTime());
 }
 
 }  // namespace snapknn::coordinator

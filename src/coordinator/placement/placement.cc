@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "coordinator/models/resource_model.h"
 #include "coordinator/placement/partition_owners.h"
-#include "rpc/topology.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -252,6 +251,15 @@ void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& pla
   }
   for (const int node : std::span(nodes).first(best_count))
     placement.mutable_members(node)->set_lacks_memory(true);
+}
+
+bool CanSpareCoordinator(const pb::Placement& placement, rpc::NodeId node) {
+  // In a smaller cluster, the coordinator's state costs less capacity than its share.
+  constexpr int kMinOtherHolderCount = 8;
+  if (std::cmp_greater_equal(node, placement.members_size())) return false;
+  const pb::Member& member = placement.members(static_cast<int>(node));
+  return member.incarnation() != 0 && !member.is_draining() &&
+         std::ranges::count_if(placement.members(), IsEligible) - IsEligible(member) >= kMinOtherHolderCount;
 }
 
 // A small holder limits the memory capacity, which only the backups justify.

@@ -9,6 +9,7 @@
 #include "protocol/cluster_config.h"
 #include "protocol/metadata.pb.h"
 #include "protocol/release.h"
+#include "rpc/topology.h"
 
 namespace snapknn::coordinator {
 
@@ -29,6 +30,9 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
 // `load` exceeds their memory, and the other nodes hold more without them. Call it after SetLiveMembers.
 void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& placement,
                                const ClusterLoad& load);
+
+// Returns whether `node` is live, and enough other members hold shards to spare the coordinator its share.
+bool CanSpareCoordinator(const pb::Placement& placement, rpc::NodeId node);
 
 // Returns whether at most one member holds shards, and another that has `lacks_memory` has room for twice its
 // share of the result of `estimate_load`. MarkMembersThatLackMemory then leaves at least two without the

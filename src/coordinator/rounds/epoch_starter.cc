@@ -72,7 +72,8 @@ void EpochStarter::RecordCopies(const pb::Member& process, const pb::CopyReport&
 bool EpochStarter::HoldsShare(const pb::Member& process) const {
   const rpc::NodeId node = settled_topology_ ? settled_topology_->FindNode(process.name()) : rpc::kNoNode;
   return node != rpc::kNoNode && settled_topology_->GetMember(node).incarnation() == process.incarnation() &&
-         !settled_topology_->GetMember(node).lacks_memory() && !repair_.IsRestoringCopies(node);
+         (!settled_topology_->GetMember(node).lacks_memory() || node == spared_coordinator_) &&
+         !repair_.IsRestoringCopies(node);
 }
 
 size_t EpochStarter::CountMissingBackups() const {
@@ -158,6 +159,7 @@ bool EpochStarter::IsPlacementOutdated() {
       shard_moves_.IsSwitchDue(*state_.topology, term_.GetTime(), membership_.GetHeartbeatInterval())) {
     return true;
   }
+  if (spared_coordinator_ != capacity_.GetModel().GetSparedCoordinator()) return true;
   if (CanMarkedMemberHoldBackups(state_.topology->GetPlacement(),
                                  [this] { return capacity_.GetModel().EstimateEnteringLoad(); })) {
     return true;
@@ -262,6 +264,7 @@ void EpochStarter::BuildPlacement(Transaction& transaction) {
   if (!is_new) {
     MarkMembersThatLackMemory(state_.topology->GetPlacement(), placement,
                               capacity_.GetModel().EstimateEnteringLoad());
+    spared_coordinator_ = capacity_.MarkSparedCoordinator(placement);
   }
   domains_.AssignDomains(placement);
   const bool separates_all_copies = domains_.DoesSeparateAllCopies();

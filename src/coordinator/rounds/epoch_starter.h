@@ -97,6 +97,7 @@ class EpochStarter {
   HealthMonitor& health_;
   DomainPolicy& domains_;
   const Capacity& capacity_;
+  rpc::NodeId spared_coordinator_ = rpc::kNoNode;  // The newest placement gives it no rows.
   PartitionMover mover_;
   EvacuationPlanner evacuations_{state_, membership_, capacity_, repair_};
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.

@@ -17,6 +17,18 @@ constexpr double kMaxFillWithOwnImages = 0.7;
 constexpr Duration kSettlingTime = 3s;
 // A job of a rewrite produces this many sections.
 constexpr size_t kSectionsPerJob = 4;
+constexpr Duration kMergeRetryDelay = 1min;
+// The node's required memory reflects freed memory within this time.
+constexpr Duration kMemoryReleaseDelay = 1s;
+
+// Includes all temporary tags, which only merges have.
+uint64_t EstimateMergeBytes(const RegionPartitions& region, Space space) {
+  uint64_t byte_count =
+      region.CountRows() * partition::GetIndexRowBytes(space) + index::Tag::GetTemporaryBytes();
+  for (const PartitionIndexes& indexes : region.GetIndexes())
+    byte_count += indexes.GetItems().GetLabelBytes();
+  return byte_count;
+}
 
 void DescribeRows(ImageBase& base, const RegionPartitions& region, std::span<const uint32_t> shards) {
   base.row_count = region.CountRows();
@@ -178,9 +190,26 @@ bool ImageManager::HasMemoryFor(uint64_t row_count) const {
              kMaxMemoryFraction * usage.memory_limit_bytes;
 }
 
+uint64_t ImageManager::GetMergeMemoryBytes() const {
+  if (runtime_.GetMonotonicTime() >= merge_memory_end_time_) return 0;
+  const uint64_t required_bytes = runtime_.GetResourceUsage().required_memory_bytes;
+  return std::min(max_merge_bytes_, required_bytes - std::min(required_bytes, memory_bytes_before_merge_));
+}
+
+bool ImageManager::CanContinueMerge() {
+  if (merged_id_ && !HasMemoryFor(0)) {
+    CountProbe("standby_merge_postponed");
+    merged_id_.reset();
+    merge_retry_time_ = runtime_.GetMonotonicTime() + kMergeRetryDelay;
+    spdlog::info("the merge of a standby image is postponed, because the node needs its memory");
+  }
+  return merged_id_.has_value();
+}
+
 bool ImageManager::IsMergeDue(const PartitionImage& image) const {
   const ImageDescriptor& descriptor = image.GetDescriptor();
-  if (descriptor.is_own || runtime_.GetMonotonicTime() < retry_time_) return false;
+  if (descriptor.is_own || runtime_.GetMonotonicTime() < std::max(retry_time_, merge_retry_time_))
+    return false;
   size_t based_count = 0;
   for (const auto& [shard, partition] : descriptor.partitions) {
     if (!partition.is_complete) return false;
@@ -342,6 +371,12 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
                                              dependencies_.row_cache, tuning_.index);
     base = image->second.StartLog();
     merged_id_ = id;
+    const uint64_t previous_merge_bytes = GetMergeMemoryBytes();
+    const uint64_t required_bytes = runtime_.GetResourceUsage().required_memory_bytes;
+    memory_bytes_before_merge_ = required_bytes - std::min(required_bytes, previous_merge_bytes);
+    max_merge_bytes_ = std::max<uint64_t>(
+        previous_merge_bytes, image->second.EstimateRowCount() * partition::GetIndexRowBytes(config_.space));
+    merge_memory_end_time_ = Duration::max();
   });
   if (!merge_) co_return;
 
@@ -350,11 +385,18 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
   bool is_replayed = false;
   const auto replay_and_write = [&]() -> Task<> {
     co_await context_.directory.WaitForQueue(0, kNoTimeout);
-    while (merged_id_ && !is_replayed)
-      co_await RunJob(runtime_, Pool::kBackground, [&] { is_replayed = merge_->RunStep(false, runner); });
+    while (!is_replayed && CanContinueMerge()) {
+      uint64_t merge_bytes = 0;
+      co_await RunJob(runtime_, Pool::kBackground, [&] {
+        const index::Tag::TemporaryScope scope;
+        is_replayed = merge_->RunStep(false, runner);
+        merge_bytes = EstimateMergeBytes(merge_->GetPartitions(), config_.space);
+      });
+      max_merge_bytes_ = std::max(max_merge_bytes_, merge_bytes);
+    }
     RegionPartitions& region = merge_->GetPartitions();
     if (is_replayed) region.StartImage(tuning_.image_section_bytes);
-    while (merged_id_ && !region.GetImageWriter()->IsFinished()) {
+    while (CanContinueMerge() && !region.GetImageWriter()->IsFinished()) {
       std::vector<std::string> sections;
       co_await RunJob(runtime_, Pool::kBackground, [&] {
         sections = region.GetImageWriter()->WriteSections(kSectionsPerJob * tuning_.image_section_bytes,
@@ -366,6 +408,7 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
   };
   const std::optional<Error> error = co_await CatchError(replay_and_write());
   co_await RunJob(runtime_, Pool::kBackground, [&] { merge_.reset(); });
+  merge_memory_end_time_ = runtime_.GetMonotonicTime() + kMemoryReleaseDelay;
 
   co_await dependencies_.state_lock.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
     if (!std::exchange(merged_id_, std::nullopt)) co_return;

@@ -51,6 +51,10 @@ class ImageManager {
   void ListMissingPartitions(pb::StepReply& reply);
   Task<> InstallPage(Inbox& inbox, const pb::StepRequest::TransferPartitions::Install& request);
 
+  // Returns the part of ResourceUsage::required_memory_bytes that the merge of a standby image holds. The
+  // merge ends if the rows need that memory.
+  uint64_t GetMergeMemoryBytes() const;
+
  private:
   using Images = std::map<uint64_t, PartitionImage>;  // By ID.
   using Partition = std::pair<uint32_t, uint32_t>;    // A region and a shard.
@@ -94,6 +98,8 @@ class ImageManager {
   bool IsOutdatedFor(const PartitionImage& image, Duration duration) const;
   bool IsRewriteWorthwhile(uint64_t cost, uint64_t row_count) const;
   bool HasMemoryFor(uint64_t row_count) const;
+  // Cancels the running merge if the node's required memory leaves no room for it.
+  bool CanContinueMerge();
   bool IsMergeDue(const PartitionImage& image) const;
   // Returns nothing unless the region needs a new image, and then the number of its partitions that lack one.
   std::optional<uint32_t> CheckOwnImage(BatchTarget key, const RegionPartitions& region) const;
@@ -151,6 +157,11 @@ class ImageManager {
   // The state of the running rewrite. It refers to the row cache, which a coroutine frame would outlive.
   std::unique_ptr<ImageReplayer> merge_;
   std::optional<uint64_t> merged_id_;  // Clearing it cancels the merge.
+  // The node's required memory without a merge, and how much the newest merge can have added until its end.
+  uint64_t memory_bytes_before_merge_ = 0;
+  uint64_t max_merge_bytes_ = 0;
+  Duration merge_memory_end_time_{};
+  Duration merge_retry_time_{};  // It follows a merge that has yielded its memory.
   std::optional<std::string> unfinished_base_;
   Duration rewrite_deadline_{};
 };
