@@ -128,7 +128,7 @@ class ListBuilder {
 
 // Each member holds a random part of its region, so it rarely has more of the best `target_length` items than
 // its share plus three standard deviations.
-uint16_t GetHomeLimit(uint32_t target_length, size_t member_count) {
+uint32_t GetHomeLimit(uint32_t target_length, size_t member_count) {
   const double share = static_cast<double>(target_length) / member_count;
   return std::min(target_length, static_cast<uint32_t>(share + 3 * std::sqrt(share) + 2));
 }

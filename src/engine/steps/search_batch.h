@@ -6,7 +6,7 @@
 namespace snapknn::engine {
 
 // Returns how many results to ask of each member of a group for the best `target_length` items of its region.
-uint16_t GetHomeLimit(uint32_t target_length, size_t member_count);
+uint32_t GetHomeLimit(uint32_t target_length, size_t member_count);
 
 // A query is searched first in its home region, which gives a bound, and then only in the other regions that
 // the bound crosses. No pair is scanned twice. A query that has a seed goes to all regions that the seed

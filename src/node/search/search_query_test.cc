@@ -44,5 +44,15 @@ TEST(SearchQueryTest, IsExactForAnySampleNodeAndSkew) {
   }
 }
 
+// A search that filters pages of results asks for that many.
+TEST(SearchQueryTest, SampleLimitExceeds16Bits) {
+  for (const uint32_t limit : {65'535, 65'536, 131'072, 1'000'000}) {
+    SearchQuery::Message message;
+    message.set_limit(limit);
+    const SearchQuery query(message, /*sample_node=*/0, /*group_size=*/1);
+    EXPECT_EQ(query.CreateMessage(SearchQuery::Pass::kSample, 0)->limit(), limit);
+  }
+}
+
 }  // namespace
 }  // namespace snapknn::node::search_query_test
