@@ -52,8 +52,9 @@ PendingSegment CheckpointReader::ReadSegment(size_t segment_bytes) {
   const size_t remaining_bytes = segment_bytes - std::min(segment_bytes, user_section.size());
   std::string primary_section = ReadItems(remaining_bytes);
   for (; !exclusions_.empty() && primary_section.size() < remaining_bytes; exclusions_.pop_back()) {
-    const auto& [user_id, version] = exclusions_.back();
-    primary_section += ExclusionShard::EncodeEdit(user_id, false, shard_.exclusions->ReadIds(version));
+    const ExclusionShard::Version version = exclusions_.back();
+    primary_section +=
+        ExclusionShard::EncodeEdit(version.user_id, false, shard_.exclusions->ReadIds(version));
   }
   PendingSegment segment;
   segment.AddSection(shard_.index, GetUserSection(shard_.index), std::move(user_section));

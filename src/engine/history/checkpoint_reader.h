@@ -36,7 +36,7 @@ class CheckpointReader {
   std::vector<row_store::RowId> item_rows_;
   std::vector<ItemState> item_states_;
   size_t next_item_ = 0;
-  std::vector<std::pair<uint64_t, ExclusionShard::Version>> exclusions_;
+  std::vector<ExclusionShard::Version> exclusions_;
 };
 
 }  // namespace snapknn::engine

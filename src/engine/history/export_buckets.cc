@@ -131,10 +131,8 @@ void ExportBuckets::AppendUsers(std::span<const Bucket> buckets, uint32_t cursor
       users.ApplyDelta(*part.ReadBytes());
       users.ReclaimVersions(++round);
     }
-    for (const Buffer& part : bucket.exclusions.parts) {
+    for (const Buffer& part : bucket.exclusions.parts)
       exclusions.ApplyDelta(ParseMessage<pb::PrimaryDelta>(*part.ReadBytes()));
-      exclusions.ReclaimVersions();
-    }
   }
 
   std::vector<Slot> slots = request_.with_lists() ? users.FindReadySlots() : users.FindPendingSlots(SIZE_MAX);
