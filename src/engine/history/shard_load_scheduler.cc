@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "engine/shard/size_estimates.h"
 
 namespace snapknn::engine {
 namespace {
@@ -46,6 +47,8 @@ void ShardLoadScheduler::RestartLoad(Load& load) {
   if (load.parts.has_users) {
     load.shard.CreateUsers(row_cache_, config_, 0);
     load.shard.users->SetIsPrimary(load.parts.has_primary_state);
+    // The rounds that wrote the deltas had at least this budget.
+    load.shard.users->SetEntryBudget(GetMinListBudgets(config_).entry_budget);
   }
   if (load.parts.has_primary_state) load.shard.CreatePrimaryState(row_cache_, config_);
   load.manifest.reset();

@@ -25,15 +25,6 @@ Task<> ReadSections(const ShardLoader& loader, const Shard& shard, std::span<Loa
   });
 }
 
-void ApplyUserSections(const ShardLoader& loader, std::span<LoadedDelta> batch, UserShard& users) {
-  for (LoadedDelta& delta : batch) {
-    users.BeginRound(delta.round, loader.published_round);
-    users.ApplyDelta(std::exchange(delta.user_section, {}));
-    if (delta.round <= loader.published_round) users.MarkPublished();
-    users.ReclaimVersions(loader.oldest_round);
-  }
-}
-
 void ApplyPrimarySections(const ShardLoader& loader, std::span<LoadedDelta> batch, Shard& shard,
                           ParallelRunner& runner) {
   std::vector<pb::PrimaryDelta> messages(batch.size());
@@ -58,6 +49,19 @@ void ApplyPrimarySections(const ShardLoader& loader, std::span<LoadedDelta> batc
 
 }  // namespace
 
+void ApplyUserSections(std::span<LoadedDelta> batch, uint64_t oldest_round, uint64_t published_round,
+                       UserShard& users) {
+  for (LoadedDelta& delta : batch) {
+    // The shard must merge the versions since the snapshot that precedes the delta, as it did in that round.
+    // MarkPublished would keep them, so it comes last.
+    const bool is_published = delta.round <= published_round;
+    users.BeginRound(delta.round, is_published ? oldest_round : published_round);
+    users.ApplyDelta(std::exchange(delta.user_section, {}));
+    users.ReclaimVersions(oldest_round);
+    if (is_published) users.MarkPublished();
+  }
+}
+
 Task<> ShardLoader::LoadShard(const pb::RecoveryManifest& manifest, Shard& shard, int* applied_count) const {
   ParallelRunner serial_runner;
   ParallelRunner& runner = pool == Pool::kCompute ? runtime.GetParallelRunner() : serial_runner;
@@ -68,7 +72,8 @@ Task<> ShardLoader::LoadShard(const pb::RecoveryManifest& manifest, Shard& shard
         job_error = co_await CatchError(RunJob(runtime, pool, [&] {
           runner.RunTasks(2, [&](size_t task) {
             if (task == 0 && shard.HasPrimaryState()) ApplyPrimarySections(*this, batch, shard, runner);
-            if (task == 1 && shard.users) ApplyUserSections(*this, batch, *shard.users);
+            if (task == 1 && shard.users)
+              ApplyUserSections(batch, oldest_round, published_round, *shard.users);
           });
         }));
         if (job_error) throw Error(*job_error);

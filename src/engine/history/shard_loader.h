@@ -14,6 +14,11 @@ struct LoadedDelta {
   std::string primary_section;
 };
 
+// Applies and clears the user sections of `batch`. Only the snapshots of `oldest_round` and
+// `published_round`, and the newest round, stay readable.
+void ApplyUserSections(std::span<LoadedDelta> batch, uint64_t oldest_round, uint64_t published_round,
+                       UserShard& users);
+
 struct ShardLoader {
   using BatchHandler = std::function<Task<>(std::span<LoadedDelta> batch)>;
 

@@ -32,7 +32,11 @@ void UndoLog::RetireRows(const UserVersion& replaced, const UserVersion& next, c
   if (auto* rows = find_destination(&UserVersion::vector_row))
     rows->vector_rows.push_back(replaced.vector_row);
   if (auto* rows = find_destination(&UserVersion::patch_row)) rows->patch_rows.push_back(replaced.patch_row);
-  if (auto* rows = find_destination(&UserVersion::list_row)) rows->AddListRow(replaced.list_row);
+  if (auto* rows = find_destination(&UserVersion::list_row)) {
+    rows->AddListRow(replaced.list_row);
+    // A load reclaims versions between the deltas of one round.
+    if (rows == &published_rows) has_truncated_rows = false;
+  }
 }
 
 UndoLink UndoLog::AddRecord(UndoRecord record, std::span<const Neighbor> removed_entries,
