@@ -28,7 +28,7 @@ void StatusReporter::RecordProgress(uint64_t backlog_bytes) {
   const bool is_paced = state_.ServesLists() && state_.GetSnapshotInterval(term_.GetConfig()) > 0s;
   load_progress_.RecordWork(now, accepted_bytes - std::min(accepted_bytes, backlog_bytes),
                             is_paced ? 0 : backlog_bytes);
-  join_progress_.RecordRemainingWork(now, CountPendingSearches(state_.head));
+  join_progress_.RecordRemainingWork(now, CountPendingSearches(state_));
   if (!state_.topology) return;
   const pb::Placement& placement = state_.topology->GetPlacement();
   replan_progress_.RecordRemainingWork(
@@ -94,7 +94,7 @@ void StatusReporter::DescribeWork(pb::ClusterStatus& status) const {
   recovery_.DescribeStandbys(status);
   if (!phases_.GetFailure().empty()) status.add_problems(phases_.GetFailure());
   status.set_last_position(state_.head.last_position());
-  status.set_pending_search_count(CountPendingSearches(state_.head));
+  status.set_pending_search_count(CountPendingSearches(state_));
   for (const auto& [phase, duration] : phases_.GetPhaseDurations())
     (*status.mutable_phase_seconds())[std::string(GetPhaseName(phase))] = duration / 1.0s;
   for (const ProgressMeter* meter : {&load_progress_, &join_progress_, &replan_progress_})

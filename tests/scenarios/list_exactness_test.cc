@@ -59,9 +59,13 @@ class ListExactnessTest : public ClusterFixture {
       return reply.IsOk();
     });
     return std::ranges::count_if(request.user_ids, [&](uint64_t id) {
-      return CopyArray<uint64_t>(reply.GetValue().entries.at(id - 1).ids) !=
-             std::vector<uint64_t>{id, id == 1 ? 2 : id - 1};
+      return CopyArray<uint64_t>(reply.GetValue().entries.at(id - 1).ids) != GetExpectedList(id);
     });
+  }
+
+  std::vector<uint64_t> GetExpectedList(uint64_t user_id) const {
+    if (scenario_.config.space.metric == Metric::kInnerProduct) return {kUserCount, kUserCount - 1};
+    return {user_id, user_id == 1 ? 2 : user_id - 1};
   }
 
   // Discards the next `count` messages that have rows of `Type`.
@@ -215,7 +219,104 @@ TEST_P(ListExactnessTest, SearchesAfterAnUpgradeStoreNoUserIdInTheMetadata) {
   for (const uint64_t bound : *bounds) EXPECT_FALSE(user_ids.contains(bound));
 }
 
+// The cluster starts at version 8, which release 0.7.0 also supports.
+class InnerProductUpgradeTest : public ListExactnessTest {
+ protected:
+  void SetUp() override {}
+
+  void CreateCluster(Metric metric, bool starts_with_previous_release = true) {
+    scenario_.starts_with_previous_release = starts_with_previous_release;
+    StartCluster();
+    KillAllNodes();
+    scenario_.config.space.metric = metric;
+    StartAllNodes();
+    AdvanceTime(10s);
+  }
+
+  void CreateWrongLists() {
+    CreateCluster(Metric::kInnerProduct);
+    DiscardMessages<engine::Hits>(200);
+    WriteRemainingRows();
+    DiscardMessages<engine::Hits>(0);
+    ASSERT_GT(CountWrongLists(), kUserCount / 10);
+  }
+
+  void RestartNodes(size_t node_count, uint32_t cluster_version) {
+    for (size_t machine = 0; machine < node_count; ++machine) {
+      cluster_->KillProcess(machine);
+      cluster_->GetReleases().InstallRelease(machine, simulation::CreateRelease(cluster_version));
+      cluster_->StartProcess(machine);
+      AdvanceTime(15s);
+    }
+  }
+
+  void FinalizeUpgrade() {
+    const auto finalize_upgrade = [](Node& node) -> Task<bool> {
+      pb::AdminRequest request;
+      request.set_finalize_upgrade(true);
+      co_await node.RunAdminAction(request);
+      co_return true;
+    };
+    ASSERT_EQ(DescribeResult(RunCall(cluster_->CallNode<bool>(0, finalize_upgrade))), "OK");
+  }
+
+  uint64_t CountPendingSearches() { return GetStatus(0).GetValue().pending_search_count(); }
+};
+
+TEST_P(InnerProductUpgradeTest, FirstSnapshotAfterTheFinalizationIsExact) {
+  CreateWrongLists();
+  RestartNodes(kNodeCount, kClusterVersion9);
+  FinalizeUpgrade();
+  PublishSnapshot();
+  EXPECT_EQ(CountWrongLists(), 0);
+  RestartNodes(kNodeCount, kClusterVersion9);
+  EXPECT_EQ(PublishSnapshot().search_count(), 0);
+}
+
+TEST_P(InnerProductUpgradeTest, SnapshotsContinueDuringARepairBeforeTheFinalization) {
+  CreateWrongLists();
+  RestartNodes(kNodeCount, kClusterVersion9);
+  ASSERT_EQ(CountPendingSearches(), kUserCount);
+  for (size_t snapshot_count = 0; CountPendingSearches() > 0; ++snapshot_count) {
+    ASSERT_LT(snapshot_count, kUserCount);
+    EXPECT_EQ(PublishSnapshot().round_count(), 1);
+  }
+  EXPECT_EQ(CountWrongLists(), 0);
+  FinalizeUpgrade();
+  EXPECT_EQ(PublishSnapshot().search_count(), 0);
+}
+
+TEST_P(InnerProductUpgradeTest, RepairWaitsForTheLastOldNodeAndRestartsAfterARollback) {
+  CreateWrongLists();
+  RestartNodes(kNodeCount - 1, kClusterVersion9);
+  EXPECT_EQ(PublishSnapshot().search_count(), 0);
+  RestartNodes(kNodeCount, kClusterVersion9);
+  for (int index = 0; index < 3; ++index) EXPECT_GT(PublishSnapshot().search_count(), 0);
+  ASSERT_LT(CountPendingSearches(), kUserCount);
+
+  RestartNodes(1, kClusterVersion8);
+  EXPECT_EQ(PublishSnapshot().search_count(), 0);
+  RestartNodes(1, kClusterVersion9);
+  EXPECT_EQ(CountPendingSearches(), kUserCount);
+}
+
+TEST_P(InnerProductUpgradeTest, AnotherMetricNeedsNoSearch) {
+  CreateCluster(GetParam() % 2 == 0 ? Metric::kL2 : Metric::kCosine);
+  WriteRemainingRows();
+  RestartNodes(kNodeCount, kClusterVersion9);
+  FinalizeUpgrade();
+  EXPECT_EQ(PublishSnapshot().search_count(), 0);
+}
+
+TEST_P(InnerProductUpgradeTest, NewClusterSearchesEachUserOnce) {
+  CreateCluster(Metric::kInnerProduct, /*starts_with_previous_release=*/false);
+  WriteRemainingRows();
+  EXPECT_EQ(GetStatus(0).GetValue().snapshot().search_count(), kUserCount);
+  EXPECT_EQ(PublishSnapshot().search_count(), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ListExactnessTest, testing::Range(0, 2));
+INSTANTIATE_TEST_SUITE_P(Seeds, InnerProductUpgradeTest, testing::Range(0, 2));
 
 }  // namespace
 }  // namespace snapknn::node::list_exactness_test

@@ -272,7 +272,8 @@ Task<> RoundRunner::SearchUsers(Round& round, StepResult merge) {
 
 Task<> RoundRunner::PrepareRound(Round& round) {
   round.publishes = round.cutoff_time_ms && round.counters.pending_search_count() == 0 &&
-                    round.counters.expiring_shard_count() == 0 && round.list_verification.is_complete() &&
+                    round.counters.expiring_shard_count() == 0 &&
+                    !BlocksSnapshots(state_, round.list_verification) &&
                     !replanner_.NeedsInitialPlan(round.counters.record());
   pb::StepRequest request;
   request.mutable_finish();
@@ -343,7 +344,7 @@ Task<> RoundRunner::CommitRound(Round& round) {
     head.set_pending_search_count(round.counters.pending_search_count());
     head.set_list_entry_count(round.counters.list_entry_count());
     SetLabelBounds(head, round.counters);
-    *head.mutable_list_verification() = round.list_verification;
+    StoreListVerification(state_, round.list_verification, head);
     AddRecord(*head.mutable_totals(), round.counters.record());
     CopyGauges(*head.mutable_totals(), round.counters.record());
     if (!round.deltas.empty())
