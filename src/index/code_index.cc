@@ -35,6 +35,8 @@ void CodeIndex::ApplyChanges(RowTable& table, ParallelRunner& runner) {
   bool has_removed_rows = false;
   for (const RowId row : rows) {
     CountIterationAndYield();
+    // A fit also samples the rows without codes.
+    has_removed_rows_since_fit_ |= !table.IsLive(row);
     if (!locator_->IsIndexed(row)) {
       if (table.NeedsCodes(row)) new_rows_.push_back(row);
     } else if (table.IsLive(row)) {
@@ -134,6 +136,7 @@ bool CodeIndex::NeedsFit(size_t row_count) const {
   constexpr size_t kFullSampleRowCount = 400'000;
   constexpr size_t kRowsPerOutlier = 16;
   constexpr size_t kMinOutlierCount = 16384;
+  if (is_refit_requested_) return true;
   const auto [fitted_count, background_share, center_distance, inserted_count, drifted_count] = statistics_;
   const size_t fit_count = GetFitRowCount(row_count);
   if (fitted_count < kFullSampleRowCount && fit_count >= 2 * fitted_count) return true;
@@ -187,6 +190,7 @@ void CodeIndex::StartGeneration(const RowTable& table, ParallelRunner& runner) {
   }
   generation_ = std::move(generation);
   statistics_ = {.fitted_row_count = row_count};
+  has_removed_rows_since_fit_ = is_refit_requested_ = false;
 }
 
 std::vector<RowId> CodeIndex::TakeMigratedRows(size_t row_id_count, ParallelRunner& runner) {

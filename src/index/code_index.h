@@ -18,6 +18,10 @@ class CodeIndex {
   // Returns at most two generations, the one with more rows first.
   std::vector<const CodeGeneration*> ListGenerations() const;
   bool IsRefitting() const { return migration_.has_value(); }
+  // If this holds, the transform, the cells or the boxes of the newest generation may reveal a removed row.
+  bool HasRemovedRowsSinceFit() const { return generation_ && has_removed_rows_since_fit_; }
+  // Makes the first IndexNewRows without a running refit start one.
+  void RequestRefit() { is_refit_requested_ = true; }
   // Joins record themselves here, although they do not change the index.
   JoinHistory& GetJoinHistory() const { return *history_; }
   // Returns the row-major vectors of some rows, for AxisStatistics. Throws Error(kStorage).
@@ -78,6 +82,8 @@ class CodeIndex {
   FitStatistics statistics_;
   std::vector<RowId> new_rows_;
   size_t upcoming_row_count_ = 0;
+  bool has_removed_rows_since_fit_ = false;
+  bool is_refit_requested_ = false;
 };
 
 }  // namespace snapknn::index

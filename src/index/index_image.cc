@@ -45,10 +45,12 @@ uint64_t EncodeLoadedRow(RowId row, ViewSet views) { return uint64_t{1} << 63 | 
 
 }  // namespace
 
-IndexImageWriter::Table::Table(RowTable& source_table, CodeIndex& source_codes, bool is_ball_category)
+IndexImageWriter::Table::Table(RowTable& source_table, CodeIndex& source_codes, bool is_ball_category,
+                               bool refits)
     : table(source_table),
       codes(source_codes),
       has_copies(is_ball_category),
+      may_need_refit(refits),
       tracker(table.GetStore().GetRowIdLimit()) {
   table.SetChangeTracker(&tracker);
 }
@@ -111,8 +113,14 @@ std::optional<RowId> IndexImageWriter::WriteRowSection(Table& source, RowId firs
 
 bool IndexImageWriter::WriteFirstPass(Table& table, ParallelRunner& runner) {
   constexpr size_t kSubtreesPerSection = 2;
+  const bool starts_refit = !table.codes.IsRefitting() && std::exchange(table.may_need_refit, false) &&
+                            table.codes.HasRemovedRowsSinceFit();
+  if (starts_refit) {
+    CountProbe("balls_refitted_for_erasure");
+    table.codes.RequestRefit();
+  }
   // Only the codes of the newest generation are saved.
-  if (!table.outline && table.codes.IsRefitting()) {
+  if (starts_refit || (!table.outline && table.codes.IsRefitting())) {
     table.codes.IndexNewRows(table.table, runner);
     return false;
   }
@@ -121,6 +129,7 @@ bool IndexImageWriter::WriteFirstPass(Table& table, ParallelRunner& runner) {
   if (remaining_bytes_ <= 0) return false;
   if (!table.outline) {
     ImageOutput output;
+    table.has_outdated_fit = table.codes.HasRemovedRowsSinceFit();
     table.outline = IndexImageCodec::WriteOutline(
         table.codes, section_bytes_ / kSubtreesPerSection / table.codes.GetSpace().dimension, output);
     table.manifest.outline_section = AddSection(std::move(output));
@@ -165,9 +174,10 @@ void IndexImageWriter::WriteManifest() {
 
 std::vector<std::string> IndexImageWriter::WriteSections(size_t max_bytes, bool may_finish,
                                                          ParallelRunner& runner) {
-  const auto add_tables = [](auto& indexes, std::deque<Table>& tables, bool has_balls) {
+  const auto add_tables = [&](auto& indexes, std::deque<Table>& tables, bool has_balls) {
     for (size_t category = tables.size(); category < indexes.size(); ++category)
-      tables.emplace_back(indexes[category].table_, indexes[category].codes_, has_balls && category > 0);
+      tables.emplace_back(indexes[category].table_, indexes[category].codes_, has_balls && category > 0,
+                          has_balls && refits_balls_);
   };
   add_tables(items_.indexes_, tables_[0], /*has_balls=*/false);
   add_tables(balls_.indexes_, tables_[1], /*has_balls=*/true);

@@ -25,12 +25,17 @@ struct TableManifest {
 // writer, and can have only one at a time.
 class IndexImageWriter {
  public:
-  IndexImageWriter(CategorizedItemIndex& items, CategorizedBallIndex& balls, size_t section_bytes)
-      : items_(items), balls_(balls), section_bytes_(section_bytes) {}
+  // A cell's center or a transform's origin may be the vector of one user. With `refits_balls`, the writer
+  // first refits the indexes that have removed a ball since their fit, so the image reveals none of those.
+  IndexImageWriter(CategorizedItemIndex& items, CategorizedBallIndex& balls, size_t section_bytes,
+                   bool refits_balls = false)
+      : items_(items), balls_(balls), section_bytes_(section_bytes), refits_balls_(refits_balls) {}
 
   bool IsFinished() const { return is_finished_; }
   // If this holds, the sections may have balls that were removed during the writing.
   bool HasRewrittenBalls() const { return std::ranges::any_of(tables_[1], &Table::has_rewritten_rows); }
+  // If this holds, the sections may reveal balls that were removed since the fit of their index.
+  bool HasOutdatedBallFit() const { return std::ranges::any_of(tables_[1], &Table::has_outdated_fit); }
   // Returns the next sections, which total about `max_bytes`. They may be none, if a refit had to advance, or
   // if only the last call remains: that needs `may_finish`, and no staged item. Throws Error(kStorage), or
   // Error(kTryAgain) if the rows change faster than they are written.
@@ -38,7 +43,7 @@ class IndexImageWriter {
 
  private:
   struct Table {
-    Table(RowTable& source_table, CodeIndex& source_codes, bool is_ball_category);
+    Table(RowTable& source_table, CodeIndex& source_codes, bool is_ball_category, bool refits);
     Table(const Table&) = delete;
     Table& operator=(const Table&) = delete;
     ~Table() { table.SetChangeTracker(nullptr); }
@@ -46,6 +51,7 @@ class IndexImageWriter {
     RowTable& table;
     CodeIndex& codes;
     const bool has_copies;  // Its balls may also be in other tables.
+    bool may_need_refit;
     RowChangeTracker tracker;
     TableManifest manifest;
     std::optional<RowId> next_row = 0;  // Of the first pass.
@@ -53,6 +59,7 @@ class IndexImageWriter {
     size_t next_subtree = 0;
     uint64_t written_row_count = 0;
     bool has_rewritten_rows = false;
+    bool has_outdated_fit = false;
   };
 
   // These methods return false if the budget or a refit has ended the call.
@@ -66,6 +73,7 @@ class IndexImageWriter {
   CategorizedItemIndex& items_;
   CategorizedBallIndex& balls_;
   const size_t section_bytes_;
+  const bool refits_balls_;
   std::array<std::deque<Table>, 2> tables_;  // Of the items and of the balls, by category.
   uint32_t section_count_ = 0;
   bool is_finished_ = false;

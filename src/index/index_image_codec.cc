@@ -232,6 +232,8 @@ std::vector<IndexImageCodec::SubtreeTarget> IndexImageCodec::ReadOutline(CodeInd
   codes.generation_ = std::make_unique<CodeGeneration>(codes.options_, std::move(transform), std::move(cells),
                                                        codes.locator_);
   codes.generation_->cell_set_.SetTrainedCellCount(trained_cell_count);
+  // The saved index may have removed rows, and the load may omit others.
+  codes.has_removed_rows_since_fit_ = true;
   return targets;
 }
 

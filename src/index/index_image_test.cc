@@ -240,6 +240,19 @@ TEST_P(IndexImageTest, RefitMayStartAfterAnySection) {
   EXPECT_GT(GetProbeCounts()["image_subtree_replaced"], old_count);
 }
 
+TEST_P(IndexImageTest, RefitOfTheBallsKeepsTheJoinResults) {
+  CommitRound(3000, /*publishes=*/true);
+  saved_.balls.RemoveBallsIf([](uint64_t id) { return id % 7 == 0; }, pool_);
+  for (const bool refits_balls : {false, true}) {
+    sections_.clear();
+    IndexImageWriter writer(saved_.items, saved_.balls, kSectionBytes, refits_balls);
+    while (!writer.IsFinished()) WriteSections(writer, SIZE_MAX);
+    EXPECT_NE(writer.HasOutdatedBallFit(), refits_balls);
+    LoadImage();
+    ExpectEqualIndexes();
+  }
+}
+
 TEST_P(IndexImageTest, LoadOmitsTheIdsThatAreNotSelected) {
   CommitRound(8000, /*publishes=*/true);
   CommitRound(1000, /*publishes=*/false);

@@ -233,8 +233,9 @@ class ImageErasureTest : public IndexImageTest {
     scenario_.tuning.min_image_row_count = 8;
   }
 
-  size_t CountTraces() {
-    const std::vector<std::string> paths = cluster_->FindBytes(ViewBytes(std::array{kUserId}));
+  template <typename Value = uint64_t>
+  size_t CountTraces(Value value = kUserId) {
+    const std::vector<std::string> paths = cluster_->FindBytes(ViewBytes(std::array{value}));
     return std::ranges::count_if(
         paths, [](const std::string& path) { return path.find("/image-") != std::string::npos; });
   }
@@ -261,6 +262,33 @@ TEST_P(ImageErasureTest, RewritesEraseADeletedUser) {
   AdvanceTime(erase_timeout_);
   cluster_->KillProcess(GetPeer(0));
   ExpectExactJoins();
+  EXPECT_EQ(CountNewProbes("image_dropped_for_erasure") + CountNewProbes("partition_rebuilt"), 0);
+}
+
+// In one dimension, the origin of an index is the coordinate of its median user, as a float64.
+TEST_P(ImageErasureTest, RewritesEraseTheFitOfADeletedUser) {
+  std::map<uint64_t, double> coordinates;
+  pb::WriteRequest request;
+  for (uint64_t id = 1000; id < 1400; ++id) {
+    AppendValue(*request.mutable_user_ids(), id);
+    AppendValue(*request.mutable_user_vectors(), static_cast<float>(coordinates[id] = std::sqrt(id + 0.5F)));
+  }
+  ASSERT_TRUE(RunCall(SendWrite(coordinator_, request)).IsOk());
+  WaitForImages();
+  for (const bool restarts : {false, true}) {
+    std::vector<uint64_t> deleted_ids;
+    for (const auto& [id, coordinate] : coordinates) {
+      if (CountTraces(coordinate) > 0) deleted_ids.push_back(id);
+    }
+    ASSERT_GE(deleted_ids.size(), kNodeCount);
+    pb::WriteRequest deletion;
+    deletion.mutable_deleted_user_ids()->assign(ViewBytes(deleted_ids));
+    ASSERT_TRUE(RunCall(SendWrite(coordinator_, deletion)).IsOk());
+    ASSERT_TRUE(TakeSnapshot(coordinator_).IsOk());
+    if (restarts) RestartAllNodes();
+    AdvanceTime(erase_timeout_ / 2);
+    for (const uint64_t id : deleted_ids) EXPECT_EQ(CountTraces(coordinates.at(id)), 0) << "user " << id;
+  }
   EXPECT_EQ(CountNewProbes("image_dropped_for_erasure") + CountNewProbes("partition_rebuilt"), 0);
 }
 

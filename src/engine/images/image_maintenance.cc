@@ -96,6 +96,11 @@ bool ImageManager::IsOutdatedFor(const PartitionImage& image, Duration duration)
   return image.GetOutdatedTime() && runtime_.GetMonotonicTime() - *image.GetOutdatedTime() >= duration;
 }
 
+// This period is shorter than that of the rewrites for erasure, so each of those refits.
+bool ImageManager::IsBallRefitDue(Duration fit_time) const {
+  return runtime_.GetMonotonicTime() - fit_time >= config_.erase_timeout / 8;
+}
+
 void ImageManager::DropUnusableImages() {
   const ImageDirectory& directory = context_.directory;
   const uint64_t newest_round = dependencies_.publication.round().number();
@@ -333,6 +338,9 @@ Task<> ImageManager::AppendSections(uint64_t id, ImageBase& base, std::vector<st
 // The merge works on a private copy, so only its start and its end need the state lock.
 Task<> ImageManager::MergeStandbyImage(uint64_t id) {
   ImageBase base;
+  bool refits_balls = false;
+  // Without a refit, the new base keeps the fit of the old one.
+  std::optional<Duration> outdated_time;
   co_await RunBetweenRounds([&]() -> Task<> {
     const auto image = images_.find(id);
     if (image == images_.end() || !IsMergeDue(image->second)) co_return;
@@ -342,6 +350,8 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
                                              dependencies_.row_cache, tuning_.index);
     base = image->second.StartLog();
     merged_id_ = id;
+    outdated_time = image->second.GetOutdatedTime();
+    refits_balls = outdated_time && IsBallRefitDue(*outdated_time);
   });
   if (!merge_) co_return;
 
@@ -353,7 +363,7 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
     while (merged_id_ && !is_replayed)
       co_await RunJob(runtime_, Pool::kBackground, [&] { is_replayed = merge_->RunStep(false, runner); });
     RegionPartitions& region = merge_->GetPartitions();
-    if (is_replayed) region.StartImage(tuning_.image_section_bytes);
+    if (is_replayed) region.StartImage(tuning_.image_section_bytes, refits_balls);
     while (merged_id_ && !region.GetImageWriter()->IsFinished()) {
       std::vector<std::string> sections;
       co_await RunJob(runtime_, Pool::kBackground, [&] {
@@ -363,6 +373,7 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
       co_await AppendSections(id, base, std::move(sections));
     }
     DescribeRows(base, region, merge_->GetShards());
+    if (merged_id_ && !region.GetImageWriter()->HasOutdatedBallFit()) outdated_time.reset();
   };
   const std::optional<Error> error = co_await CatchError(replay_and_write());
   co_await RunJob(runtime_, Pool::kBackground, [&] { merge_.reset(); });
@@ -378,7 +389,7 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
     spdlog::info("merged a standby image of {} rows in {} ms", base.row_count,
                  (runtime_.GetMonotonicTime() - start_time) / 1ms);
     UpdateClocks();
-    images_.at(id).ReplaceBase(std::move(base));
+    images_.at(id).ReplaceBase(std::move(base), outdated_time);
     unfinished_base_.reset();
   });
 }
@@ -392,12 +403,16 @@ Task<> ImageManager::WriteOwnImage(BatchTarget key) {
   ParallelRunner& runner = runtime_.GetParallelRunner();
   bool has_started = false;
   bool has_ended = false;
+  Duration fit_time = start_time;
   std::vector<std::string> sections;
   const auto write_sections = [&]() -> Task<> {
     RegionPartitions* region = dependencies_.member->FindRegion(key);
     if (region != nullptr && !std::exchange(has_started, true) && dependencies_.member->IsComplete() &&
-        !region->HasHiddenRows() && !region->HasUnmergedRows())
-      region->StartImage(tuning_.image_section_bytes);
+        !region->HasHiddenRows() && !region->HasUnmergedRows()) {
+      const bool refits_balls = !region->GetBallFitTime() || IsBallRefitDue(*region->GetBallFitTime());
+      if (!refits_balls) fit_time = *region->GetBallFitTime();
+      region->StartImage(tuning_.image_section_bytes, refits_balls);
+    }
     index::IndexImageWriter* writer = region == nullptr ? nullptr : region->GetImageWriter();
     has_ended = writer == nullptr || !topology_ || dependencies_.member->HasLostRows();
     if (has_ended) co_return;
@@ -420,10 +435,11 @@ Task<> ImageManager::WriteOwnImage(BatchTarget key) {
     DropImagesIf([&](const PartitionImage& image) {
       return image.GetDescriptor().is_own && FindRegion(image.GetDescriptor()) == region;
     });
-    PartitionImage& image =
-        images_.try_emplace(id, context_, id, descriptor, committed_round_, writer->HasRewrittenBalls())
-            .first->second;
-    if (writer->HasRewrittenBalls()) image.SetOutdatedTime(start_time);
+    std::optional<Duration> outdated_time;
+    if (writer->HasRewrittenBalls()) outdated_time = start_time;
+    if (writer->HasOutdatedBallFit()) outdated_time = fit_time;
+    images_.try_emplace(id, context_, id, descriptor, committed_round_, outdated_time);
+    region->SetBallFitTime(fit_time);
     unfinished_base_.reset();
     CountProbe("own_image_written");
     spdlog::info("wrote an image of {} rows of region {} in {} ms", descriptor.base.row_count, key.region,

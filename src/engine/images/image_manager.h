@@ -91,6 +91,8 @@ class ImageManager {
   uint64_t EstimateImageBytes(uint64_t row_count) const;
   uint64_t EstimateUncoveredBytes() const;
   bool CanFillPartitions() const;
+  // Returns whether a rewrite must refit the balls if their fit may reveal those removed since `fit_time`.
+  bool IsBallRefitDue(Duration fit_time) const;
   bool IsOutdatedFor(const PartitionImage& image, Duration duration) const;
   bool IsRewriteWorthwhile(uint64_t cost, uint64_t row_count) const;
   bool HasMemoryFor(uint64_t row_count) const;

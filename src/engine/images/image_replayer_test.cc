@@ -100,7 +100,7 @@ class ImageReplayerTest : public testing::Test {
   }
 
   // `round_count` rounds run between the start of the merge and its end.
-  void MergeImage(size_t round_count) {
+  void MergeImage(size_t round_count, std::optional<Duration> outdated_time = {}) {
     ImageReplayer replayer(context_, image_.GetContents(), covered_shards_, kSpace, cache_, {});
     ImageBase base = image_.StartLog();
     RunRounds(round_count);
@@ -114,7 +114,7 @@ class ImageReplayerTest : public testing::Test {
       file += bytes;
     }
     for (const uint32_t shard : covered_shards_) base.digests[shard] = region.GetDigest(shard);
-    image_.ReplaceBase(std::move(base));
+    image_.ReplaceBase(std::move(base), outdated_time);
     FlushQueue();
   }
 
@@ -214,6 +214,14 @@ TEST_F(ImageReplayerTest, DataOfDeletedUsersCountsUntilTheNextMerge) {
     MergeImage(0);
     EXPECT_EQ(image_.GetOutdatedTime(), std::nullopt);
   }
+}
+
+TEST_F(ImageReplayerTest, BaseWithAnOutdatedFitKeepsItsTimeThroughARestart) {
+  context_.time += 10s;
+  context_.unix_time_ms = 20'000;
+  MergeImage(0, /*outdated_time=*/context_.time - 7s);
+  EXPECT_EQ(image_.GetOutdatedTime(), context_.time - 7s);
+  EXPECT_EQ(PartitionImage(context_, directory_.ListFiles(), 0s, 25'000).GetOutdatedTime(), -12s);
 }
 
 TEST_F(ImageReplayerTest, ImageYieldsItsSpace) {

@@ -15,11 +15,11 @@ constexpr size_t kFrameCost = 1;
 }  // namespace
 
 PartitionImage::PartitionImage(const ImageContext& context, uint64_t id, ImageDescriptor descriptor,
-                               LoggedRound round, bool has_outdated_users)
+                               LoggedRound round, std::optional<Duration> outdated_time)
     : context_(context), contents_{id, context.GetChecksumSeed(id), std::move(descriptor)}, round_(round) {
   if (!GetDescriptor().base.sections.empty())
     file_names_.push_back(contents_.GetFileName(0, /*is_base=*/true));
-  WriteDescriptor(has_outdated_users ? FrameHeader::kOutdatesUsers : 0);
+  WriteDescriptor(outdated_time);
 }
 
 PartitionImage::PartitionImage(const ImageContext& context, const std::map<std::string, uint64_t>& files,
@@ -100,22 +100,23 @@ void PartitionImage::RecordFrame(const ImageFrame& frame) {
   contents_.frames.push_back(frame);
   replay_cost_ += frame.cost;
   has_pages_ |= (frame.flags & FrameHeader::kPage) != 0;
-  if ((frame.flags & FrameHeader::kOutdatesUsers) != 0) SetOutdatedTime(frame.time);
+  if ((frame.flags & FrameHeader::kOutdatesUsers) != 0)
+    outdated_time_ = std::min(frame.time, outdated_time_.value_or(frame.time));
 }
 
-void PartitionImage::EnqueueFrame(std::string bytes, uint32_t flags, uint32_t cost) {
+void PartitionImage::EnqueueFrame(std::string bytes, uint32_t flags, uint32_t cost, Duration time) {
   const std::string_view payload = std::string_view(bytes).substr(sizeof(FrameHeader));
   FrameHeader header{.payload_checksum = ComputeImageChecksum(payload, contents_.checksum_seed),
                      .payload_bytes = payload.size(),
                      .number = next_frame_++,
                      .committed_round = round_,
                      .open_round = open_round_.value_or(LoggedRound()),
-                     .unix_time_ms = context_.unix_time_ms,
+                     .unix_time_ms = context_.unix_time_ms - (context_.time - time) / 1ms,
                      .flags = flags,
                      .cost = cost};
   header.checksum = header.ComputeChecksum(contents_.checksum_seed);
   std::memcpy(bytes.data(), &header, sizeof(header));
-  const ImageFrame frame{header.number, log_bytes_, bytes.size(), sequence_, flags, cost, context_.time};
+  const ImageFrame frame{header.number, log_bytes_, bytes.size(), sequence_, flags, cost, time};
   RecordFrame(frame);
   std::string name = contents_.GetFileName(sequence_, /*is_base=*/false);
   if (log_bytes_ == 0) file_names_.push_back(name);
@@ -123,9 +124,10 @@ void PartitionImage::EnqueueFrame(std::string bytes, uint32_t flags, uint32_t co
   context_.directory.EnqueueAppend(std::move(name), frame.offset, std::move(bytes));
 }
 
-void PartitionImage::WriteDescriptor(uint32_t flags) {
+void PartitionImage::WriteDescriptor(std::optional<Duration> outdated_time) {
   EnqueueFrame(std::string(sizeof(FrameHeader), '\0') + GetDescriptor().Serialize(),
-               flags | FrameHeader::kDescriptor, 0);
+               FrameHeader::kDescriptor | (outdated_time ? FrameHeader::kOutdatesUsers : 0), 0,
+               outdated_time.value_or(context_.time));
 }
 
 void PartitionImage::WriteFrame(uint32_t flags) {
@@ -133,7 +135,7 @@ void PartitionImage::WriteFrame(uint32_t flags) {
   if (frame_.empty() && flags == 0) return;
   if (frame_.empty()) frame_.resize(sizeof(FrameHeader));
   EnqueueFrame(std::exchange(frame_, {}), open_round_ ? flags : flags | FrameHeader::kPage,
-               kFrameCost + std::exchange(frame_cost_, 0));
+               kFrameCost + std::exchange(frame_cost_, 0), context_.time);
 }
 
 void PartitionImage::AddPartitions(std::span<const uint32_t> shards) {
@@ -150,7 +152,7 @@ void PartitionImage::RemovePartitionsIf(absl::FunctionRef<bool(uint32_t, bool)> 
   const auto is_removed = [&](const auto& entry) { return predicate(entry.first, entry.second.is_complete); };
   // The log no longer learns which users of these partitions are deleted.
   if (std::erase_if(contents_.descriptor.partitions, is_removed) > 0)
-    WriteDescriptor(FrameHeader::kOutdatesUsers);
+    WriteDescriptor(/*outdated_time=*/context_.time);
 }
 
 void PartitionImage::BeginRound(LoggedRound round) {
@@ -225,10 +227,10 @@ ImageBase PartitionImage::StartLog() {
   return {.sequence = sequence_, .first_frame = next_frame_};
 }
 
-void PartitionImage::ReplaceBase(ImageBase base) {
+void PartitionImage::ReplaceBase(ImageBase base, std::optional<Duration> outdated_time) {
   contents_.descriptor.base = std::move(base);
   file_names_.push_back(contents_.GetFileName(GetDescriptor().base.sequence, /*is_base=*/true));
-  WriteDescriptor();
+  WriteDescriptor(outdated_time);
   DropFramesBeforeBase();
 }
 

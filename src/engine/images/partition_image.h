@@ -49,9 +49,10 @@ struct ImageContents {
 // Only the second constructor uses the disk. The other methods queue their file operations in the directory.
 class PartitionImage {
  public:
-  // Starts an image whose descriptor has the state of `round`.
+  // Starts an image whose descriptor has the state of `round`. Its base may have data of the users that were
+  // deleted from `outdated_time` on.
   PartitionImage(const ImageContext& context, uint64_t id, ImageDescriptor descriptor, LoggedRound round,
-                 bool has_outdated_users = false);
+                 std::optional<Duration> outdated_time = {});
   // Reads the headers of the logs among `files`, which have one ID, and whose values are their sizes. Throws
   // Error(kStorage).
   PartitionImage(const ImageContext& context, const std::map<std::string, uint64_t>& files, Duration time,
@@ -68,7 +69,6 @@ class PartitionImage {
   bool HasPages() const { return has_pages_; }
   // Returns since when the files may have data of deleted users.
   std::optional<Duration> GetOutdatedTime() const { return outdated_time_; }
-  void SetOutdatedTime(Duration time) { outdated_time_ = std::min(time, outdated_time_.value_or(time)); }
 
   // These three methods need no open round. The added partitions are incomplete.
   void AddPartitions(std::span<const uint32_t> shards);
@@ -90,7 +90,8 @@ class PartitionImage {
   // A merge starts with StartLog, without an open round. That returns the base that GetContents would make,
   // without its contents.
   ImageBase StartLog();
-  void ReplaceBase(ImageBase base);
+  // `outdated_time` has the same meaning as in the constructor.
+  void ReplaceBase(ImageBase base, std::optional<Duration> outdated_time = {});
   void RemoveFiles();
 
  private:
@@ -101,8 +102,8 @@ class PartitionImage {
   void RecordFrame(const ImageFrame& frame);
   void AddBatch(const RawBatch& batch, size_t cost);
   void WriteFrame(uint32_t flags);
-  void WriteDescriptor(uint32_t flags = 0);
-  void EnqueueFrame(std::string bytes, uint32_t flags, uint32_t cost);
+  void WriteDescriptor(std::optional<Duration> outdated_time = {});
+  void EnqueueFrame(std::string bytes, uint32_t flags, uint32_t cost, Duration time);
   void DropFramesBeforeBase();
 
   const ImageContext& context_;

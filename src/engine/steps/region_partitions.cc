@@ -87,6 +87,7 @@ void RegionPartitions::ClearPartitions(std::span<const uint32_t> shards, Paralle
 void RegionPartitions::AdoptPartitions(RegionPartitions source, std::span<const uint32_t> shards,
                                        ParallelRunner& runner) {
   StopImage();
+  ball_fit_time_.reset();
   ClearPartitions(shards, runner);
   for (const uint32_t shard : shards) MarkComplete(shard);
   std::erase_if(indexes_, [](const auto& indexes) { return indexes->IsEmpty(); });
@@ -104,9 +105,10 @@ void RegionPartitions::MergeRows(size_t max_count, ParallelRunner& runner) {
   indexes_.pop_back();
 }
 
-void RegionPartitions::StartImage(size_t section_bytes) {
+void RegionPartitions::StartImage(size_t section_bytes, bool refits_balls) {
   StopImage();
-  image_writer_ = std::make_unique<index::IndexImageWriter>(GetItems(), GetBalls(), section_bytes);
+  image_writer_ =
+      std::make_unique<index::IndexImageWriter>(GetItems(), GetBalls(), section_bytes, refits_balls);
 }
 
 bool RegionPartitions::ContainsVersion(uint64_t id, index::ItemVersion version) const {

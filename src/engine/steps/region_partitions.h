@@ -65,10 +65,13 @@ class RegionPartitions {
   void MergeRows(size_t max_count, ParallelRunner& runner);
 
   // Starts an image of the first indexes. SetRoles cancels it if a role changes, as does AdoptPartitions.
-  void StartImage(size_t section_bytes);
+  void StartImage(size_t section_bytes, bool refits_balls = false);
   // Returns null if there is no image in progress.
   index::IndexImageWriter* GetImageWriter() { return image_writer_.get(); }
   void StopImage() { image_writer_.reset(); }
+  // The fit of the first ball indexes reveals no ball that was removed before this time, if it is known.
+  std::optional<Duration> GetBallFitTime() const { return ball_fit_time_; }
+  void SetBallFitTime(Duration time) { ball_fit_time_ = time; }
 
   bool ContainsVersion(uint64_t id, index::ItemVersion version) const;
   bool ContainsBall(uint64_t id) const;
@@ -127,6 +130,7 @@ class RegionPartitions {
   std::vector<std::unique_ptr<PartitionIndexes>> indexes_;
   std::vector<Partition> partitions_;                      // The index is the shard.
   std::unique_ptr<index::IndexImageWriter> image_writer_;  // It refers to the first indexes.
+  std::optional<Duration> ball_fit_time_;
 };
 
 // Appends the versions of `batches` that `items` lacks, and returns their number.
