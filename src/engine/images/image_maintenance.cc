@@ -108,6 +108,11 @@ bool ImageManager::IsOutdatedFor(const PartitionImage& image, Duration duration)
   return image.GetOutdatedTime() && runtime_.GetMonotonicTime() - *image.GetOutdatedTime() >= duration;
 }
 
+// This period is shorter than that of the rewrites for erasure, so each of those refits.
+bool ImageManager::IsBallRefitDue(Duration fit_time) const {
+  return runtime_.GetMonotonicTime() - fit_time >= config_.erase_timeout / 8;
+}
+
 void ImageManager::DropUnusableImages() {
   const ImageDirectory& directory = context_.directory;
   const uint64_t newest_round = dependencies_.publication.round().number();
@@ -362,6 +367,9 @@ Task<> ImageManager::AppendSections(uint64_t id, ImageBase& base, std::vector<st
 // The merge works on a private copy, so only its start and its end need the state lock.
 Task<> ImageManager::MergeStandbyImage(uint64_t id) {
   ImageBase base;
+  bool refits_balls = false;
+  // Without a refit, the new base keeps the fit of the old one.
+  std::optional<Duration> outdated_time;
   co_await RunBetweenRounds([&]() -> Task<> {
     const auto image = images_.find(id);
     if (image == images_.end() || !IsMergeDue(image->second)) co_return;
@@ -377,6 +385,8 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
     max_merge_bytes_ = std::max<uint64_t>(
         previous_merge_bytes, image->second.EstimateRowCount() * partition::GetIndexRowBytes(config_.space));
     merge_memory_end_time_ = Duration::max();
+    outdated_time = image->second.GetOutdatedTime();
+    refits_balls = outdated_time && IsBallRefitDue(*outdated_time);
   });
   if (!merge_) co_return;
 
@@ -395,7 +405,7 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
       max_merge_bytes_ = std::max(max_merge_bytes_, merge_bytes);
     }
     RegionPartitions& region = merge_->GetPartitions();
-    if (is_replayed) region.StartImage(tuning_.image_section_bytes);
+    if (is_replayed) region.StartImage(tuning_.image_section_bytes, refits_balls);
     while (CanContinueMerge() && !region.GetImageWriter()->IsFinished()) {
       std::vector<std::string> sections;
       co_await RunJob(runtime_, Pool::kBackground, [&] {
@@ -405,6 +415,7 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
       co_await AppendSections(id, base, std::move(sections));
     }
     DescribeRows(base, region, merge_->GetShards());
+    if (merged_id_ && !region.GetImageWriter()->HasOutdatedBallFit()) outdated_time.reset();
   };
   const std::optional<Error> error = co_await CatchError(replay_and_write());
   co_await RunJob(runtime_, Pool::kBackground, [&] { merge_.reset(); });
@@ -421,7 +432,7 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
     spdlog::info("merged a standby image of {} rows in {} ms", base.row_count,
                  (runtime_.GetMonotonicTime() - start_time) / 1ms);
     UpdateClocks();
-    images_.at(id).ReplaceBase(std::move(base));
+    images_.at(id).ReplaceBase(std::move(base), outdated_time);
     unfinished_base_.reset();
   });
 }
@@ -435,12 +446,16 @@ Task<> ImageManager::WriteOwnImage(BatchTarget key) {
   ParallelRunner& runner = runtime_.GetParallelRunner();
   bool has_started = false;
   bool has_ended = false;
+  Duration fit_time = start_time;
   std::vector<std::string> sections;
   const auto write_sections = [&]() -> Task<> {
     RegionPartitions* region = dependencies_.member->FindRegion(key);
     if (region != nullptr && !std::exchange(has_started, true) && dependencies_.member->IsComplete() &&
-        !region->HasHiddenRows() && !region->HasUnmergedRows())
-      region->StartImage(tuning_.image_section_bytes);
+        !region->HasHiddenRows() && !region->HasUnmergedRows()) {
+      const bool refits_balls = !region->GetBallFitTime() || IsBallRefitDue(*region->GetBallFitTime());
+      if (!refits_balls) fit_time = *region->GetBallFitTime();
+      region->StartImage(tuning_.image_section_bytes, refits_balls);
+    }
     index::IndexImageWriter* writer = region == nullptr ? nullptr : region->GetImageWriter();
     has_ended = writer == nullptr || !topology_ || dependencies_.member->HasLostRows();
     if (has_ended) co_return;
@@ -463,10 +478,11 @@ Task<> ImageManager::WriteOwnImage(BatchTarget key) {
     DropImagesIf([&](const PartitionImage& image) {
       return image.GetDescriptor().is_own && FindRegion(image.GetDescriptor()) == region;
     });
-    PartitionImage& image =
-        images_.try_emplace(id, context_, id, descriptor, committed_round_, writer->HasRewrittenBalls())
-            .first->second;
-    if (writer->HasRewrittenBalls()) image.SetOutdatedTime(start_time);
+    std::optional<Duration> outdated_time;
+    if (writer->HasRewrittenBalls()) outdated_time = start_time;
+    if (writer->HasOutdatedBallFit()) outdated_time = fit_time;
+    images_.try_emplace(id, context_, id, descriptor, committed_round_, outdated_time);
+    region->SetBallFitTime(fit_time);
     unfinished_base_.reset();
     CountProbe("own_image_written");
     spdlog::info("wrote an image of {} rows of region {} in {} ms", descriptor.base.row_count, key.region,
