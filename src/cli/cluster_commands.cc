@@ -127,9 +127,17 @@ void AddCertificatesCommand(CLI::App& app) {
       ->delimiter(',');
   AddDurationFlag(*command, "--validity", options->validity, "Lifetime of the machines' certificates");
   command->callback([options] {
-    launcher::GenerateCertificates(*options);
-    fmt::print("Copy {}/ to each machine, as its --tls-directory.\n",
-               launcher::GetHostDirectory(options->directory, "HOST").string());
+    const launcher::CertificateResult result = launcher::GenerateCertificates(*options);
+    const std::string host_directory = launcher::GetHostDirectory(options->directory, "HOST").string();
+    if (result.renewed_hosts.size() < options->hosts.size())
+      fmt::print("Copy {}/ to each {}machine, as its --tls-directory.\n", host_directory,
+                 result.renewed_hosts.empty() ? "" : "new ");
+    if (!result.renewed_hosts.empty()) {
+      fmt::print("Copy only node.pem and node-key.pem from {}/ to {}, whose credentials stay as they are.\n",
+                 host_directory, absl::StrJoin(result.renewed_hosts, ", "));
+    }
+    if (!result.credentials_difference.empty())
+      fmt::print(stderr, "warning: {}; both are unchanged\n", result.credentials_difference);
     fmt::print("Give clients {} and one of {}.\n", (options->directory / "ca.pem").string(),
                launcher::GetPasswordFile(options->directory, "{read,write,admin}").string());
     fmt::print("Keep {} off the cluster's machines.\n", (options->directory / "ca-key.pem").string());

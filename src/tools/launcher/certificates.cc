@@ -1,14 +1,17 @@
 #include "tools/launcher/certificates.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <boost/asio/ip/address.hpp>
 #include <fstream>
 #include <memory>
@@ -28,6 +31,7 @@ namespace fs = std::filesystem;
 using std::chrono::seconds;
 
 constexpr const char* kAuthorityKeyFileName = "ca-key.pem";
+constexpr const char* kHostsDirectoryName = "hosts";
 constexpr seconds kAuthorityValidity = std::chrono::days(20 * 365);
 constexpr seconds kBackdating = 24h;  // For machines whose clocks are behind.
 constexpr size_t kPasswordBytes = 24;
@@ -149,24 +153,55 @@ Identity LoadOrCreateAuthority(const fs::path& directory) {
   return authority;
 }
 
-std::string LoadOrCreateCredentials(const fs::path& directory) {
-  const fs::path path = directory / kCredentialsFileName;
-  if (fs::exists(path)) return net::ReadSecretFile(path);
-  std::string credentials = "# ROLE PASSWORD. A role may have several lines, for rotating its password.\n";
-  for (const std::string_view role : {"read", "write", "admin"}) {
-    std::string bytes(kPasswordBytes, '\0');
-    RequireSuccess(RAND_priv_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
-    const std::string password = absl::BytesToHexString(bytes);
-    WriteFile(GetPasswordFile(directory, role), password + '\n');
-    credentials += fmt::format("{} {}\n", role, password);
+// Returns the existing credentials files of the security directory and of all of its hosts.
+std::vector<fs::path> ListCredentialsFiles(const fs::path& directory) {
+  std::vector<fs::path> paths{directory / kCredentialsFileName};
+  if (const fs::path hosts = directory / kHostsDirectoryName; fs::exists(hosts)) {
+    for (const fs::directory_entry& host : fs::directory_iterator(hosts))
+      paths.push_back(host.path() / kCredentialsFileName);
   }
-  WriteFile(path, credentials);
+  std::erase_if(paths, [](const fs::path& path) { return !fs::exists(path); });
+  std::ranges::sort(paths);
+  return paths;
+}
+
+// Returns the words of each line that is not a comment.
+std::set<std::vector<std::string>> ReadCredentialsLines(const fs::path& path) {
+  const std::string text = net::ReadSecretFile(path);
+  std::set<std::vector<std::string>> lines;
+  for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+    std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" \t\r"), absl::SkipEmpty());
+    if (!words.empty() && !words[0].starts_with('#')) lines.insert(std::move(words));
+  }
+  return lines;
+}
+
+std::string DescribeCredentialsDifference(const std::vector<fs::path>& paths) {
+  const auto path = std::ranges::adjacent_find(paths, std::not_equal_to(), ReadCredentialsLines);
+  if (path == paths.end()) return "";
+  return fmt::format("{} and {} have different passwords", path->string(), std::next(path)->string());
+}
+
+std::string LoadOrCreatePassword(const fs::path& path) {
+  if (fs::exists(path)) return std::string(absl::StripAsciiWhitespace(net::ReadSecretFile(path)));
+  std::string bytes(kPasswordBytes, '\0');
+  RequireSuccess(RAND_priv_bytes(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size()) == 1);
+  std::string password = absl::BytesToHexString(bytes);
+  WriteFile(path, password + '\n');
+  return password;
+}
+
+std::string CreateCredentials(const fs::path& directory) {
+  std::string credentials = "# ROLE PASSWORD. A role may have several lines, for rotating its password.\n";
+  for (const std::string_view role : {"read", "write", "admin"})
+    credentials += fmt::format("{} {}\n", role, LoadOrCreatePassword(GetPasswordFile(directory, role)));
+  WriteFile(directory / kCredentialsFileName, credentials);
   return credentials;
 }
 
 }  // namespace
 
-void GenerateCertificates(const CertificateOptions& options) {
+CertificateResult GenerateCertificates(const CertificateOptions& options) {
   if (options.validity < 1h || options.validity > kAuthorityValidity) {
     throw Error(ErrorCode::kInvalid, "--validity is {}ms, but must be from 1h to {}d",
                 options.validity.count(), kAuthorityValidity / 24h);
@@ -176,10 +211,25 @@ void GenerateCertificates(const CertificateOptions& options) {
     shared_names.insert(FormatAlternativeName("--alias", alias));
   for (const std::string& host : options.hosts) FormatAlternativeName("--host", host);
 
+  const std::vector<fs::path> credentials_paths = ListCredentialsFiles(options.directory);
+  CertificateResult result{.credentials_difference = DescribeCredentialsDifference(credentials_paths)};
+  for (const std::string& host : options.hosts) {
+    const fs::path path = GetHostDirectory(options.directory, host) / kCredentialsFileName;
+    if (fs::exists(path)) {
+      result.renewed_hosts.push_back(host);
+    } else if (!result.credentials_difference.empty()) {
+      throw Error(ErrorCode::kInvalid,
+                  "--host {} is new, but {}, so one of them may be outdated: copy the current file over the "
+                  "others, or to {}",
+                  host, result.credentials_difference, path.string());
+    }
+  }
+
   const absl::Cleanup restore_mask = [mask = umask(0077)] { umask(mask); };
   CreateDurableDirectory(options.directory);
   const Identity authority = LoadOrCreateAuthority(options.directory);
-  const std::string credentials = LoadOrCreateCredentials(options.directory);
+  const std::string credentials = credentials_paths.empty() ? CreateCredentials(options.directory)
+                                                            : net::ReadSecretFile(credentials_paths[0]);
   for (const std::string& host : options.hosts) {
     std::set<std::string> names = shared_names;
     names.insert(FormatAlternativeName("--host", host));
@@ -196,12 +246,14 @@ void GenerateCertificates(const CertificateOptions& options) {
     WriteKey(directory / net::kPrivateKeyFileName, identity);
     WriteCertificate(directory / net::kCertificateFileName, identity);
     WriteCertificate(directory / net::kAuthorityFileName, authority);
-    WriteFile(directory / kCredentialsFileName, credentials);
+    if (const fs::path path = directory / kCredentialsFileName; !fs::exists(path))
+      WriteFile(path, credentials);
   }
+  return result;
 }
 
 fs::path GetHostDirectory(const fs::path& directory, const std::string& host) {
-  return directory / "hosts" / host;
+  return directory / kHostsDirectoryName / host;
 }
 
 fs::path GetPasswordFile(const fs::path& directory, std::string_view role) {

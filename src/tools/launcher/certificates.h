@@ -22,9 +22,15 @@ struct CertificateOptions {
   std::chrono::milliseconds validity = std::chrono::days(3 * 365);  // Of the hosts' certificates.
 };
 
+struct CertificateResult {
+  std::vector<std::string> renewed_hosts;  // These already had credentials, which are unchanged.
+  std::string credentials_difference;      // Names two credentials files with different passwords, if any.
+};
+
 // Creates the authority and the passwords unless they exist, and a new key and certificate for every host.
-// Only the owner can read the secrets. Throws Error.
-void GenerateCertificates(const CertificateOptions& options);
+// Changes no password. Only the owner can read the secrets. Throws Error, also for a new host while the
+// existing credentials files differ, since any of them may hold a retired password.
+CertificateResult GenerateCertificates(const CertificateOptions& options);
 
 std::filesystem::path GetHostDirectory(const std::filesystem::path& directory, const std::string& host);
 std::filesystem::path GetPasswordFile(const std::filesystem::path& directory, std::string_view role);
