@@ -5,6 +5,7 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
@@ -113,15 +114,13 @@ struct EtcdClient::Call {
         member.idle_connections.push_back(connection);
       }
       call->active_connections.erase(connection);
-      if (outcome.IsOk()) {
-        call->responder_indices.insert(member_index);
-        if (call->responder_indices.size() < call->options.min_response_count) {
-          call->errors[member_index] =
-              fmt::format("{}: it has answered, but {} members must", net::FormatAddress(member.address),
-                          call->options.min_response_count);
-          call->wakeup.cancel();
-          co_return;
-        }
+      if (outcome.IsOk() && !call->CountResponse(member_index, outcome.GetValue())) {
+        const std::string& key = call->agreement_keys[member_index];
+        call->errors[member_index] =
+            fmt::format("{}: it has answered{}{}, but {} members must", net::FormatAddress(member.address),
+                        key.empty() ? "" : " for ", key, call->options.min_response_count);
+        call->wakeup.cancel();
+        co_return;
       }
       call->outcome = std::move(outcome);
       call->members->preferred_index = member_index;
@@ -133,6 +132,17 @@ struct EtcdClient::Call {
       call->errors[member_index] = error.what();
       call->wakeup.cancel();
     }
+  }
+
+  // Returns whether the call has enough responses with this one.
+  bool CountResponse(size_t member_index, const json::object& response) {
+    const std::optional<std::string> key =
+        options.get_agreement_key != nullptr ? options.get_agreement_key(response) : "";
+    if (!key) return true;
+    agreement_keys[member_index] = *key;
+    const size_t count =
+        std::ranges::count_if(agreement_keys, [&](const auto& entry) { return entry.second == *key; });
+    return count >= options.min_response_count;
   }
 
   void Finish() {
@@ -152,8 +162,8 @@ struct EtcdClient::Call {
   EtcdCallOptions options;
   asio::steady_timer wakeup;
   std::set<std::shared_ptr<HttpConnection>> active_connections;
-  std::set<size_t> responder_indices;
-  std::map<size_t, std::string> errors;  // By member index.
+  std::map<size_t, std::string> agreement_keys;  // By member index, of its last valid response.
+  std::map<size_t, std::string> errors;          // By member index.
   std::optional<Result<json::object>> outcome;
   bool is_finished = false;
 };

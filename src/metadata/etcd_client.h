@@ -5,6 +5,7 @@
 #include <boost/asio/ssl/context.hpp>
 #include <boost/json/object.hpp>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,8 @@ struct EtcdCallOptions {
   size_t max_attempt_count = SIZE_MAX;
   // The call succeeds once this many members have sent a valid response, and returns the last one.
   size_t min_response_count = 1;
+  // If set, only responses with equal keys count together, and one without a key suffices alone.
+  std::function<std::optional<std::string>(const boost::json::object&)> get_agreement_key;
   // A member without a leader then refuses the request at once instead of holding it.
   bool requires_leader = true;
   // If this throws Error for a response, the next member is asked.

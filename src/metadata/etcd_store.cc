@@ -67,6 +67,18 @@ std::string GetHead(const json::object& range_response) {
   return pairs.empty() ? "" : RemoveChecksum(GetBytesField(pairs[0].as_object(), "value"));
 }
 
+// Describes the etcd and the cluster that have sent `range_response`. Returns nothing if its head is of
+// `own_cluster_id`, which is 0 for a node that belongs to no cluster.
+std::optional<std::string> FindOtherIdentity(uint64_t own_cluster_id, const json::object& range_response) {
+  const json::array& pairs = GetRepeatedField(range_response, "kvs");
+  const uint64_t cluster_id =
+      pairs.empty() ? 0 : GetHeadClusterId(GetBytesField(pairs[0].as_object(), "value"));
+  if (own_cluster_id != 0 && cluster_id == own_cluster_id) return std::nullopt;
+  const uint64_t etcd_id = GetIntegerField(GetMessageField(range_response, "header"), "cluster_id");
+  return pairs.empty() ? fmt::format("the empty etcd {:x}", etcd_id)
+                       : fmt::format("cluster {:016x} in etcd {:x}", cluster_id, etcd_id);
+}
+
 void RequireHead(const std::string& committed_head, const json::object& range_response) {
   if (GetHead(range_response) == committed_head) return;
   throw Error(ErrorCode::kUnreachable,
@@ -210,11 +222,15 @@ Task<> EtcdStore::SelectFastestMember() {
   co_await CatchError(client_.CallMethod("/v3/kv/range", std::move(request), options));
 }
 
-// The read is linearizable so that a member that is cut off, or still a learner, fails it.
+// The read is linearizable so that a member that is cut off, or still a learner, fails it. Any other answer
+// than a head of the node's own cluster makes the node join a cluster, create one or exit. One stale address
+// must not decide that, so a majority of the addresses must agree on it.
 Task<std::string> EtcdStore::ReadHead() {
   json::object request{{"key", EncodeBytes(head_key_)}};
   // Every node may call this at once, so it retries less often than the coordinator's calls do.
-  const EtcdCallOptions options = {.timeout = 2s, .retry_delay = 500ms};
+  EtcdCallOptions options = {
+      .timeout = 2s, .retry_delay = 500ms, .min_response_count = endpoints_.size() / 2 + 1};
+  options.get_agreement_key = std::bind_front(FindOtherIdentity, GetWitness().GetDirectoryClusterId());
   const json::object response = co_await CallCluster("/v3/kv/range", std::move(request), options);
   CheckOwner(GetTerm(response), !GetHead(response).empty());
   co_return GetHead(response);
@@ -258,7 +274,13 @@ Task<std::optional<CommitReceipt>> EtcdStore::TryCommit(MetadataTransaction tran
     co_await SelectFastestMember();
   }
   const Clock::time_point start_time = Clock::now();
-  const EtcdCallOptions commit_options;
+  EtcdCallOptions commit_options;
+  // Any empty etcd would accept the first head, so only the member that completed ReadHead's majority is
+  // asked.
+  if (transaction.expected_head.empty()) {
+    commit_options.max_attempt_count = 1;
+    commit_options.hedge_delay = commit_options.timeout;
+  }
   const json::object response =
       co_await CallCluster("/v3/kv/txn", CreateTransactionRequest(transaction), commit_options);
   const bool is_slow = Clock::now() - start_time >= kSlowCommitDuration;

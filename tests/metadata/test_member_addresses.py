@@ -1,10 +1,17 @@
-"""Nodes whose --metadata has a stale address, or lacks one."""
+"""Nodes and members that are given a stale address of a member, or lack one."""
 
 import contextlib
+import http.server
+import json
+import threading
+
+import pytest
 
 from tests.metadata.members import (
     CLIENT_PORT,
+    SUPERVISOR_PORT,
     create_hosts,
+    create_supervised_member,
     get_state,
     kill_members,
     start_members,
@@ -30,6 +37,8 @@ def test_node_neither_witnesses_nor_follows_another_cluster(start_member_cluster
     kill_members(others)
     (member,) = start_member_cluster(1)
     (host,) = create_hosts(1)
+    with run_node(tmp_path, host, member.host):  # One address of two is no majority for a new node.
+        insert_item(host, 1)
     with run_node(tmp_path, host, f"{member.host}:{CLIENT_PORT},{others[0].host}"):
         insert_item(host, 1)
         start_members(others[:2])
@@ -44,12 +53,74 @@ def test_node_neither_witnesses_nor_follows_another_cluster(start_member_cluster
         assert insert_item(host, 2) == 2
 
 
+def join_addresses(hosts):
+    return f":{CLIENT_PORT},".join(hosts)
+
+
+@pytest.mark.parametrize("has_other_cluster", [True, False])
+def test_majority_of_the_addresses_decides_the_cluster_of_a_node(
+    start_member_cluster, tmp_path, has_other_cluster
+):
+    """The node's own members are down at first, so only the stale address answers."""
+    members, (other_member,) = start_member_cluster(), start_member_cluster(1)
+    host, other_host = create_hosts(2)
+    if has_other_cluster:
+        with run_node(tmp_path, other_host, other_member.host):
+            insert_item(other_host, 100)
+    other_pairs = other_member.read_all()
+    addresses = join_addresses([other_member.host, members[1].host, members[2].host])
+    for item_count in (1, 2):  # The second time, the node's directory names its cluster.
+        kill_members(members)
+        with run_node(tmp_path, host, addresses):
+            wait_for_status_error(host, "but 2 members must")
+            start_members(members)
+            assert insert_item(host, item_count) == item_count
+    assert other_member.read_all() == other_pairs
+
+
+def test_empty_member_joins_only_the_cluster_of_a_majority(start_member_cluster, tmp_path):
+    """A mock stands for another cluster's supervisor that has the same address and the same --members."""
+    (other_member,) = start_member_cluster(1)
+    wait_for_phase([other_member])
+    hosts = create_hosts(3)
+    addresses = [f"{host}:{SUPERVISOR_PORT}" for host in hosts]
+    state = get_state(other_member.host) | {"address": addresses[1], "members": sorted(addresses)}
+    body = json.dumps(state).encode()
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            self.send_response_only(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    member = create_supervised_member(tmp_path, hosts[0], hosts)
+    with http.server.ThreadingHTTPServer((hosts[1], SUPERVISOR_PORT), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            member.start()
+            wait_until(
+                lambda: (
+                    "no majority of --members" in get_state(member.host)["obstacle"]
+                    or any(member.data_directory.glob("cluster-*"))
+                ),
+                "the member has polled the other cluster",
+            )
+        finally:
+            member.kill()
+            server.shutdown()
+    assert not any(member.data_directory.glob("cluster-*"))
+    assert len(other_member.call_etcd("cluster/member/list", {})["members"]) == 1
+
+
 def test_witness_need_not_reach_the_first_member(start_member_cluster, tmp_path):
     members = sorted(start_member_cluster(5), key=lambda member: f"{member.host}:")
     wait_for_phase(members)
     host, unreachable_host = create_hosts(2)
     metadata_hosts = [unreachable_host, *(member.host for member in members[1:])]
-    with run_node(tmp_path, host, f":{CLIENT_PORT},".join(metadata_hosts)):
+    with run_node(tmp_path, host, join_addresses(metadata_hosts)):
         insert_item(host, 1)
         kill_members(members)
         start_members(members[:4])

@@ -223,6 +223,12 @@ class Supervisor {
 
   // Creates a learner's replica, or returns the reason to wait.
   Task<std::optional<std::string>> TryRejoin(const ClusterView& serving, const ClusterView& view) {
+    if (state_.cluster_id() == 0 && FindMajorityClusterId(view) == 0) {
+      co_return fmt::format(
+          "this data directory is empty, and {} serves cluster {:016x}, but no majority of --members belongs "
+          "to it",
+          serving.states.front().address(), serving.states.front().cluster_id());
+    }
     state_.set_is_delaying_rejoin(runtime_.GetMonotonicTime() < next_rejoin_time_);
     if (state_.is_delaying_rejoin())
       co_return fmt::format("{} learners in a row have failed, so the next attempt is delayed",
