@@ -134,8 +134,7 @@ class Readers:
     def _run_reader(self, name, read_lists):
         answer_time = time.monotonic()
         while not self._stop.wait(0.002):
-            # The Python client sends MINSNAPSHOT. The others must not fall behind any reader.
-            earlier_answers = [self.answers[name]] if name == "python" else list(self.answers.values())
+            earlier_answers = list(self.answers.values())  # No reader may fall behind any other.
             if (answer := read_lists()) is None:
                 continue
             for earlier in earlier_answers:

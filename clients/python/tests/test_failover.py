@@ -1,7 +1,6 @@
 """Waits, failover, forks and the meaning of errors, against the scripted nodes of test_retries.py."""
 
 import multiprocessing
-import pickle
 import socket
 import subprocess
 import sys
@@ -72,21 +71,6 @@ def test_time_in_another_unit_is_refused_before_the_first_batch(nodes, time_valu
     with pytest.raises(snapknn.InvalidError, match=rf"expire_times\[450\] is {time_value}"):
         snapknn.Client(nodes.endpoints).upsert_items(range(500), [[1]] * 500, times)
     assert nodes.requests == []
-
-
-def test_first_lookup_ignores_old_records(nodes):
-    nodes.handlers[b"KNN.INFO"], nodes.replies = lambda *_: RECORD, [LOOKUP]
-    client = snapknn.Client(nodes.endpoints)
-    client.get_snapshot_record(3)
-    client.get_neighbors(1, snapshot=5)
-    for reader in (pickle.loads(pickle.dumps(client)), client, client):
-        reader.get_neighbors(1)
-    assert [command[1] for _, command in nodes.requests] == [
-        b"SNAPSHOT",
-        b"FORMAT",
-        b"FORMAT",
-        b"MINSNAPSHOT",
-    ]
 
 
 def test_snapshot_request_leaves_a_silent_node(nodes):
@@ -298,6 +282,7 @@ def test_retries_for_an_unpublished_snapshot_share_one_connection(nodes):
 
 def test_follower_reads_an_iterator_of_shards_for_every_snapshot(nodes):
     nodes.handlers |= {b"KNN.INFO": lambda *_: RECORD, b"KNN.CHANGES": lambda *_: [1, "\7" + "\0" * 7]}
+    nodes.replies = [LOOKUP]
     changes = snapknn.Client(nodes.endpoints).follow_changes(0, iter([0]))
     assert [list(next(changes).user_ids) for _ in range(2)] == [[7], [7]]
 

@@ -33,14 +33,14 @@ def suppress_reset():
 
 
 class ScriptedNodes:
-    """Two nodes that answer writes and lookups from one queue of replies. Node i owns shard i."""
+    """Nodes that answer writes and lookups from one queue of replies. Node i owns shard i."""
 
-    def __init__(self):
+    def __init__(self, node_count=2):
         self.replies = []
-        self.cluster_ids = ["aaaa", "aaaa"]
+        self.cluster_ids = ["aaaa"] * node_count
         self.passwords = set()
         self.requests = []  # Pairs of a node index and a command.
-        self.servers = [self._start_server(index) for index in range(2)]
+        self.servers = [self._start_server(index) for index in range(node_count)]
         self.endpoints = [f"127.0.0.1:{server.server_address[1]}" for server in self.servers]
 
     def _start_server(self, node_index):
@@ -64,7 +64,7 @@ class ScriptedNodes:
 
     def _answer_command(self, node_index, command):
         if command[0] == b"KNN.NODES":
-            return [1, self.endpoints, [[0], [1]]]
+            return [1, self.endpoints, [[index] for index in range(len(self.endpoints))]]
         if command[0] == b"KNN.STATUS":
             return json.dumps(
                 {"dimension": 1, "metric": "l2", "paced_item_count": 0, "paced_user_count": 200}
@@ -190,9 +190,9 @@ def test_pickled_client_keeps_its_options_and_snapshot(nodes):
     nodes.replies = [[5, ["\1", ""], 0]]
     client = snapknn.Client(nodes.endpoints, signed_ids=True)
     client.get_neighbors(1)
-    pickle.loads(pickle.dumps(client)).get_neighbors(-1)
-    command = nodes.requests[1][1]
-    assert (command[1:3], int(command[-1])) == ([b"MINSNAPSHOT", b"5"], 2**64 - 1)
+    nodes.replies = [[snapshot, ["\1", ""], 0] for snapshot in (4, 5)]
+    assert pickle.loads(pickle.dumps(client)).get_neighbors(-1).snapshot == 5
+    assert int(nodes.requests[1][1][-1]) == 2**64 - 1
 
 
 def test_replies_of_one_lookup_may_differ_in_list_length(nodes):
@@ -201,7 +201,7 @@ def test_replies_of_one_lookup_may_differ_in_list_length(nodes):
     assert batch.lengths.tolist() == batch.item_ids.count(axis=1).tolist() == [1] * 4000 + [0]
 
 
-def test_lookups_go_to_the_owner_and_carry_the_newest_snapshot(nodes):
+def test_lookups_go_to_the_owner_and_track_the_newest_snapshot(nodes):
     nodes.replies = [[snapshot, ["\1", ""], 0] for snapshot in (5, 2, 7, 7)]
     client = snapknn.Client(nodes.endpoints[0])
     client.get_neighbors(1)
@@ -211,7 +211,7 @@ def test_lookups_go_to_the_owner_and_carry_the_newest_snapshot(nodes):
     assert [(index, b" ".join(command[:-5]), int(command[-1])) for index, command in nodes.requests] == [
         (get_shard_index(1, 2), b"KNN.GET", 1),
         (get_shard_index(2, 2), b"KNN.GET SNAPSHOT 2", 2),
-        (get_shard_index(3, 2), b"KNN.GET MINSNAPSHOT 5", 3),
+        (get_shard_index(3, 2), b"KNN.GET", 3),
         (get_shard_index(4, 2), b"KNN.GET", 4),
     ]
     assert client.min_snapshot == 7

@@ -18,13 +18,13 @@ from snapknn.arrays import Values
 from snapknn.batches import ProgressCallback, send_batches
 from snapknn.connections import Argument, ConnectionPool, UnpublishedError, check_ca_file
 from snapknn.dispatcher import Dispatcher
-from snapknn.errors import GoneError, InvalidError, UnavailableError, UnknownOutcomeError
+from snapknn.errors import GoneError, InvalidError, MovedError, UnavailableError, UnknownOutcomeError
 from snapknn.ids import Id, IdFormat
 from snapknn.labels import Filter, FilterRows, LabelRows, convert_filter
-from snapknn.readers import Reader
+from snapknn.readers import Reader, ReaderState
 from snapknn.results import Changes, NeighborBatch, Neighbors, SnapshotRecord, StoredItem
 from snapknn.routing import parse_endpoints
-from snapknn.threads import map_concurrently
+from snapknn.threads import STATE_LOCK, map_concurrently
 from snapknn.writes import Section, SectionFactory, Source
 
 _MAX_HISTORY_COUNT = 100
@@ -51,7 +51,8 @@ _MIN_INITIAL_LOAD_ROW_COUNT = 100_000
 class Client:
     """Thread-safe. Every method retries and fails over, and no retry applies a write twice.
 
-    A pickled client holds its arguments, `min_snapshot` and `cluster_id`, and reconnects when it is loaded.
+    A pickled client holds its arguments, `cluster_id`, and `min_snapshot` with the cluster of that number.
+    It reconnects when it is loaded.
 
     Args:
         endpoints: HOST:PORT of one or more nodes, as a sequence or separated by commas, or the directory
@@ -116,6 +117,7 @@ class Client:
         self._retry_timeout = retry_timeout
         self._model_clause: list[Argument] = [] if model is None else ["MODEL", model]
         self._section_factory: SectionFactory | None = None
+        self._dimensions: dict[Dispatcher, int] = {}
         self._id_format = IdFormat(signed_ids)
         self._recent_status: dict[str, Any] = {}
         self._status_expire_time = 0.0
@@ -141,20 +143,27 @@ class Client:
             Dispatcher, self._standby_pool, standby_seeds, use_routing, lookup_timeout
         )
         self._reader = Reader(
-            self._dispatcher, connect_standby if standby_seeds else None, min_snapshot, retry_timeout
+            self._dispatcher,
+            connect_standby if standby_seeds else None,
+            min_snapshot,
+            lookup_timeout,
+            retry_timeout,
         )
 
     def __reduce__(self) -> tuple[Any, ...]:
-        state = {"min_snapshot": self.min_snapshot, "cluster_id": self.cluster_id}
-        create_client = functools.partial(type(self), self.endpoints, **self._pickled_options, **state)
-        return (
-            _load_client,
-            (create_client, self._variable_ca_file),
-            {"_requires_newest": self._reader.requires_newest},
+        create_client = functools.partial(
+            type(self), self.endpoints, **self._pickled_options, cluster_id=self.cluster_id
         )
+        state = {"reader": self._reader.get_state(), "standby_cluster_id": self._standby_pool.cluster_id}
+        return _load_client, (create_client, self._variable_ca_file), state
 
     def __setstate__(self, state: dict[str, Any]) -> None:
-        self._reader.requires_newest = state["_requires_newest"]
+        # A pickle of release 0.7 has only "_requires_newest", and passes min_snapshot to the constructor.
+        if "reader" in state:
+            reader_state: ReaderState = state["reader"]
+            if reader_state.is_on_standby:
+                self._standby_pool.cluster_id = state["standby_cluster_id"]
+            self._reader.restore_state(reader_state)
 
     def __enter__(self) -> Self:
         return self
@@ -371,8 +380,9 @@ class Client:
     ) -> Neighbors:
         """Returns the user's best `count` items (default k).
 
-        By default the snapshot is at least `min_snapshot`, which needs no coordinator. `require_newest` makes
-        it at least as new as any that any client has seen. `snapshot` reads exactly that one.
+        The snapshot is at least as new as any that any client has seen. While no node can confirm that, as in
+        an outage of the metadata, it is the newest that a reachable node knows, and at least `min_snapshot`.
+        `require_newest` waits for the end of such an outage instead. `snapshot` reads exactly that one.
         """
         user_ids = [self._id_format.convert_to_unsigned(user_id, "user_id")]
         reply, _ = self._send_lookup(user_ids, count, with_scores, snapshot, require_newest)
@@ -442,9 +452,8 @@ class Client:
         if filter is not None:
             command += ["FILTER", memoryview(convert_filter(filter, "filter"))]
         if vector is not None:
-            matrix = vectors.convert_matrix(vector, "vector", 1, self._sections.dimension)
-            command += [*self._model_clause, "VECTOR", arrays.view_bytes(vectors.round_vectors(matrix))]
-        elif user_id is not None:
+            return results.parse_search_result(self._search_by_vector(command, vector), self._id_format)
+        if user_id is not None:
             command += ["USER", self._id_format.convert_to_unsigned(user_id, "user_id")]
         else:
             command += ["ITEM", self._id_format.convert_to_unsigned(item_id, "item_id")]
@@ -458,21 +467,37 @@ class Client:
 
         Raises GoneError if the changes of `snapshot` are no longer retained.
         """
+        if self._reader.has_standby():
+            self._reader.follow_switch()
         return self._get_changes(self._reader.dispatcher, snapshot, shards)
 
     def follow_changes(self, after_snapshot: int, shards: Sequence[int] | None = None) -> Iterator[Changes]:
         """Yields get_changes for each snapshot after `after_snapshot`, once it is published.
 
-        Never ends, but raises GoneError once the client's reads have moved to another cluster.
+        Never ends, but raises GoneError once the reads have moved to another cluster.
         """
         shards = None if shards is None else tuple(shards)  # An iterator would last for only one snapshot.
-        dispatcher = self._reader.dispatcher
-        for snapshot in itertools.count(after_snapshot + 1):
-            while dispatcher is self._reader.dispatcher and self._get_record(dispatcher).snapshot < snapshot:
-                time.sleep(_SNAPSHOT_POLL_INTERVAL)
-            if dispatcher is not self._reader.dispatcher:
-                raise GoneError(f"the reads have moved to another cluster after snapshot {snapshot - 1}")
-            yield self._get_changes(dispatcher, snapshot, shards)
+        with STATE_LOCK:
+            dispatcher, move_count = self._reader.dispatcher, self._reader.move_count
+
+        def is_published(snapshot: int) -> bool:
+            try:
+                if self._reader.move_count == move_count:
+                    self._reader.follow_switch()
+                if self._reader.move_count == move_count:
+                    return self._get_record(dispatcher).snapshot >= snapshot
+                destination = "another cluster"
+            except MovedError as error:
+                destination = error.endpoint
+            raise GoneError(f"the reads have moved to {destination} after snapshot {snapshot - 1}")
+
+        def generate_changes() -> Iterator[Changes]:
+            for snapshot in itertools.count(after_snapshot + 1):
+                while not is_published(snapshot):
+                    time.sleep(_SNAPSHOT_POLL_INTERVAL)
+                yield self._get_changes(dispatcher, snapshot, shards)
+
+        return generate_changes()
 
     # Inspection. It may be ahead of the newest snapshot, and behind the newest write.
 
@@ -643,6 +668,22 @@ class Client:
         )
         self._reader.observe_snapshot(reply[0], dispatcher)
         return reply, dispatcher
+
+    def _search_by_vector(self, command: list[Argument], vector: Values) -> Any:
+        """The clusters may differ in dimension and model, so an invalid query may be for the other one."""
+        dispatcher = self._reader.dispatcher
+        try:
+            if dispatcher not in self._dimensions:
+                self._dimensions[dispatcher] = dispatcher.fetch_status(self._retry_timeout)["dimension"]
+            matrix = vectors.convert_matrix(vector, "vector", 1, self._dimensions[dispatcher])
+            query: list[Argument] = ["VECTOR", arrays.view_bytes(vectors.round_vectors(matrix))]
+            return self._reader.read_recent([*command, *self._model_clause, *query], self._request_timeout)[0]
+        except InvalidError:
+            if self._reader.has_standby():
+                self._reader.follow_switch()
+            if self._reader.dispatcher is dispatcher:
+                raise
+        return self._search_by_vector(command, vector)
 
     def _inspect_row(self, command_name: str, row_id: int) -> dict[str, Any] | None:
         if (reply := self._run_command(command_name, row_id)) is None:

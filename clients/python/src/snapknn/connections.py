@@ -46,6 +46,16 @@ class TransientError(Exception):
         self.is_node_down = is_node_down
         self.is_outcome_unknown = is_outcome_unknown
         self.is_connection_kept = False
+        self.is_connection_refused = False
+        self.is_timeout = False
+
+
+class UnconfirmedError(TransientError):
+    """The node refuses default lookups, since no coordinator or metadata member confirms its snapshot."""
+
+
+class FencedError(TransientError):
+    """The cluster's reads are OFF."""
 
 
 class UnpublishedError(TransientError):
@@ -179,7 +189,7 @@ class ConnectionPool:
             failure = _translate_error_reply(error, endpoint)
             if (
                 connection is not None
-                and type(failure) in (TransientError, AccessDeniedError)
+                and type(failure) in (TransientError, UnconfirmedError, FencedError, AccessDeniedError)
                 and not connection.record_buffer_refusal(error)
             ):
                 connection.disconnect()  # Behind a load balancer, only a new connection reaches another node.
@@ -196,15 +206,21 @@ class ConnectionPool:
                 idle.clear()
             may_need_tls = not (self._use_tls or self._has_received) and "closed by server" in str(error)
             hint = " (a secured cluster needs tls_ca_file)" if may_need_tls else ""
-            raise TransientError(
+            node_failure = TransientError(
                 f"{endpoint}: {error}{hint}", is_node_down=True, is_outcome_unknown=connection is not None
-            ) from error
+            )
+            node_failure.is_connection_refused = isinstance(error.__context__, ConnectionRefusedError)
+            node_failure.is_timeout = isinstance(error, redis.TimeoutError)
+            raise node_failure from error
         # After any other exception, such as KeyboardInterrupt, a reply may be pending, so the connection is
         # not reused.
         connection.buffer_refusal_count = 0
         idle.append(connection)
         self._has_received = True
         return reply
+
+    def create_empty_copy(self) -> "ConnectionPool":
+        return ConnectionPool(self._password, self._use_tls, self._tls_ca_file, self.cluster_id)
 
     def close_connections(self) -> None:
         idle, self._idle = self._idle, {}
@@ -281,6 +297,10 @@ def _translate_error_reply(error: Exception, endpoint: str) -> Exception:
         return AccessDeniedError(f"{endpoint}: {error}")
     if match := re.match(r"(?:TRYAGAIN )?(?:snapshot|position) (\d+) is not published", str(error)):
         return UnpublishedError(f"{endpoint}: {error}", int(match[1]))
+    if re.match(r"(?:TRYAGAIN )?the newest snapshot is unknown", str(error)):
+        return UnconfirmedError(f"{endpoint}: {error}")
+    if re.match(r"(?:TRYAGAIN )?the cluster's reads are OFF", str(error)):
+        return FencedError(f"{endpoint}: {error}")
     if isinstance(error, redis.exceptions.TryAgainError) or code in ("BUSY", "TRYAGAIN", "UNKNOWN"):
         return TransientError(f"{endpoint}: {error}", is_outcome_unknown=code == "UNKNOWN")
     if code == "INVALID":

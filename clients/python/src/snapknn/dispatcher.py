@@ -7,10 +7,17 @@ import itertools
 import json
 import random
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from typing import Any
 
-from snapknn.connections import Argument, ConnectionPool, TransientError, UnpublishedError
+from snapknn.connections import (
+    Argument,
+    ConnectionPool,
+    FencedError,
+    TransientError,
+    UnconfirmedError,
+    UnpublishedError,
+)
 from snapknn.errors import (
     AccessDeniedError,
     InvalidError,
@@ -56,11 +63,11 @@ class Dispatcher:
     def __init__(
         self, pool: ConnectionPool, seed_endpoints: Sequence[str], use_routing: bool, routing_timeout: float
     ) -> None:
-        self._pool = pool
+        self.pool = pool
         self._seed_endpoints = seed_endpoints
         self._use_routing = use_routing
         self._routing_timeout = routing_timeout
-        self._table = RoutingTable()
+        self.table = RoutingTable()
         self._table_expire_time = 0.0
         self._exclusion_end_times: dict[str, float] = {}
         self._down_node_count = 0
@@ -81,10 +88,12 @@ class Dispatcher:
         user_id: int | None = None,
         *,
         wait_deadline: float | None = None,
+        on_failure: Callable[[TransientError], None] | None = None,
     ) -> Any:
         """Retries `command` for up to `retry_timeout`. Prefers the nodes that hold `user_id`.
 
         A `wait_deadline`, in monotonic time, also shortens the attempts, and lets UnpublishedError pass.
+        `on_failure` receives the error of each failed attempt, and may raise to end the retries.
         """
         deadline = time.monotonic() + retry_timeout
         is_write_in_doubt = False
@@ -118,6 +127,10 @@ class Dispatcher:
                 if error.is_node_down:
                     self._exclude_node(endpoint)
                     self._down_node_count += 1
+                elif isinstance(error, UnconfirmedError):
+                    self._exclude_node(endpoint)
+                if on_failure is not None:
+                    on_failure(error)
                 if error.is_outcome_unknown and command[0] == "KNN.WRITE" and not is_write_in_doubt:
                     check_token_age = functools.partial(_check_token_age, start_time, unix_start_time)
                     is_write_in_doubt = True
@@ -127,7 +140,7 @@ class Dispatcher:
                     raise error_type(
                         f"{command[0]!s} failed {attempt_index + 1} times, last at {error}"
                     ) from None
-                is_switching = str(error).endswith("reads are OFF") and attempt_index < _SWITCH_ATTEMPT_COUNT
+                is_switching = isinstance(error, FencedError) and attempt_index < _SWITCH_ATTEMPT_COUNT
                 wait_before_retry(min(attempt_index, 4) if is_switching else attempt_index)
             else:
                 down_node_count, self._down_node_count = self._down_node_count, 0
@@ -135,18 +148,32 @@ class Dispatcher:
                     self._refresh_table(endpoint)
                 return reply
 
-    def has_endpoint(self, endpoint: str, retry_timeout: float) -> bool:
-        """Returns whether `endpoint` is a seed or a member of this cluster, without connecting to it."""
-        address = split_endpoint(endpoint)
-        if address in map(split_endpoint, [*self._seed_endpoints, *self._table.endpoints]):
+    def fetch_status(self, retry_timeout: float) -> Any:
+        return json.loads(self.run_command(["KNN.STATUS", "NOPROBE"], self._routing_timeout, retry_timeout))
+
+    def has_any_endpoint(self, endpoints: Sequence[str], retry_timeout: float) -> bool:
+        """Returns whether one of `endpoints` is a seed or a member of this cluster. Connects to none."""
+        addresses = set(map(split_endpoint, endpoints))
+        if not addresses.isdisjoint(map(split_endpoint, [*self._seed_endpoints, *self.table.endpoints])):
             return True
-        status = json.loads(self.run_command(["KNN.STATUS", "NOPROBE"], self._routing_timeout, retry_timeout))
-        return any(split_endpoint(node["endpoint"]) == address for node in status["nodes"])
+        nodes = self.fetch_status(retry_timeout)["nodes"]
+        return any(split_endpoint(node["endpoint"]) in addresses for node in nodes)
+
+    def list_endpoints(self) -> Sequence[str]:
+        """Returns the live nodes, or the seeds without a routing table. Those that have failed come last."""
+        return sorted(
+            self.table.endpoints or self._seed_endpoints,
+            key=lambda endpoint: (self._exclusion_end_times.get(endpoint, 0), random.random()),
+        )
+
+    def readmit_nodes(self, endpoints: Sequence[str]) -> None:
+        for endpoint in endpoints:
+            self._exclusion_end_times.pop(endpoint, None)
 
     def _ping_node(self, endpoint: str) -> str:
         """Returns why the node does not answer, or an empty string if it does."""
         try:
-            self._pool.send_command(endpoint, ["PING"], self._routing_timeout)
+            self.pool.send_command(endpoint, ["PING"], self._routing_timeout)
         except TransientError as error:
             if error.is_node_down:
                 self._exclude_node(endpoint)
@@ -157,7 +184,7 @@ class Dispatcher:
         self, endpoint: str, command: Sequence[Argument], timeout: float, **options: Any
     ) -> Any:
         try:
-            return self._pool.send_command(endpoint, command, timeout, **options)
+            return self.pool.send_command(endpoint, command, timeout, **options)
         except WrongClusterError as error:
             if endpoint in self._seed_endpoints:
                 raise
@@ -166,7 +193,7 @@ class Dispatcher:
 
     def _select_endpoint(self, user_id: int | None, failed_endpoints: Collection[str]) -> str:
         now = time.monotonic()
-        table = self._table
+        table = self.table
         owners = () if user_id is None else table.get_owners(user_id)
         preferred_seeds = self._seed_endpoints if self._down_node_count >= _MAX_DOWN_NODE_COUNT else ()
         for endpoints in (preferred_seeds, owners, table.endpoints, self._seed_endpoints):
@@ -187,7 +214,7 @@ class Dispatcher:
         self._table_expire_time = time.monotonic() + _ROUTING_TABLE_LIFETIME
         if self._use_routing:
             with contextlib.suppress(TransientError, SnapknnError):
-                reply = self._pool.send_command(endpoint, ["KNN.NODES", "WITHHASH"], self._routing_timeout)
+                reply = self.pool.send_command(endpoint, ["KNN.NODES", "WITHHASH"], self._routing_timeout)
                 table = parse_routing_table(reply, self._seed_endpoints)
                 if table.endpoints:
-                    self._table = table
+                    self.table = table

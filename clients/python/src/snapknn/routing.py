@@ -12,6 +12,7 @@ from snapknn.errors import InvalidError
 
 _MASK = 2**64 - 1
 _SLOT_COUNT = 16384
+_SAMPLED_USERS_PER_NODE = 8
 
 
 def get_shard_index(user_id: int, shard_count: int, shard_hash: str = "splitmix64") -> int:
@@ -67,6 +68,11 @@ class RoutingTable:
         if not self.shard_owners:
             return ()
         return self.shard_owners[get_shard_index(user_id, len(self.shard_owners), self.shard_hash)]
+
+    def find_owned_user_ids(self) -> dict[str, int]:
+        """Maps endpoints to the ID of a user that they hold. It may omit a node with very few shards."""
+        user_ids = range(_SAMPLED_USERS_PER_NODE * len(self.endpoints))
+        return {endpoint: user_id for user_id in user_ids for endpoint in self.get_owners(user_id)}
 
 
 def parse_routing_table(reply: list[Any], seed_endpoints: Sequence[str]) -> RoutingTable:
