@@ -25,6 +25,20 @@ groups:
         labels: {severity: page}
         annotations:
           summary: No node reaches a coordinator. Check the metadata members and the network.
+      - alert: SnapknnSwitchBlocked
+        expr: max by (job) (snapknn_switch_blocked) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: An unfinished switch keeps the reads fenced. Run `snapknn switch` again.
+      - alert: SnapknnReadersFenced
+        expr: >-
+          sum by (job) (rate(snapknn_errors_total{code="TRYAGAIN"}[1m])) > 1
+          and on (job) max by (job) (snapknn_reads_on) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Readers are refused, because the cluster's reads are off. See `snapknn status`.
       - alert: SnapknnDataUnavailable
         expr: max by (job) (snapknn_unavailable_segments) > 0
         for: 1m

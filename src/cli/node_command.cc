@@ -24,7 +24,9 @@
 #include "row_store/resource_monitor.h"
 #include "rpc/method.h"
 #include "server/http/http_server.h"
+#include "server/resp/read_only_listener.h"
 #include "server/resp/resp_connection.h"
+#include "tools/client/switch_prober.h"
 #include "tools/launcher/process.h"
 
 namespace snapknn::cli {
@@ -161,8 +163,10 @@ void RunNode(const NodeFlags& flags) {
   if (!flags.step_trace_file.empty())
     step_trace =
         std::make_unique<StepTraceFile>(flags.step_trace_file, [&] { return transport.GetSentByteCount(); });
+  client::SwitchProber switch_prober(runtime);
   const std::unique_ptr<node::Node> node = node::StartNode(
-      options, {runtime, transport, file_system, metadata.GetStore(), &row_cache, step_trace.get()});
+      options, {runtime, transport, file_system, metadata.GetStore(), &row_cache, step_trace.get(),
+                std::bind_front(&client::SwitchProber::ProbeSource, &switch_prober)});
 
   server::FrontEnd front_end{runtime,
                              *node,
@@ -174,6 +178,7 @@ void RunNode(const NodeFlags& flags) {
   const net::Listener resp_listener(context.get_executor(), flags.client_address, [&](net::TcpSocket socket) {
     server::RespConnection::AcceptClient(front_end, std::move(socket));
   });
+  server::ReadOnlyListener read_only_listener(front_end, context.get_executor(), flags.client_address);
 
   const net::Listener http_listener(context.get_executor(), flags.http_address, [&](net::TcpSocket socket) {
     server::AcceptHttpClient(front_end, std::move(socket));

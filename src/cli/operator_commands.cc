@@ -29,6 +29,7 @@ struct OperatorFlags {
   uint32_t thread_count = std::min(CountUsableCores(), 8U);
   std::string node_name;
   uint32_t copy_count = 0;
+  bool forces_reads = false;
   pb::AdminRequest setting;
 };
 
@@ -106,7 +107,9 @@ void RunFinalize(client::Client& client, const OperatorFlags&) {
 }
 
 void RunSet(client::Client& client, const OperatorFlags& flags) {
-  client.RunAdminAction(flags.setting);
+  pb::AdminRequest request = flags.setting;
+  request.set_forces_reads(flags.forces_reads);
+  client.RunAdminAction(request);
   flags.setting.has_reads()
       ? fmt::print("the reads are now {}\n", FormatReadSetting(flags.setting.reads()))
       : fmt::print("the snapshot interval is now {}\n",
@@ -173,6 +176,11 @@ void AddOperatorCommands(CLI::App& app) {
       ->type_name("DURATION");
   AddParsedFlag(settings, "--reads", flags->setting, ParseReadsFlag,
                 "Whether lookups and searches are answered: on, off or 'moved HOST:PORT,...'");
+  command
+      ->add_flag(
+          "--force", flags->forces_reads,
+          "Forget the cluster's switches, although readers that followed one may then see older snapshots")
+      ->needs(settings.get_option("--reads"));
 }
 
 }  // namespace snapknn::cli

@@ -270,6 +270,8 @@ void AddSwitchCommand(CLI::App& app) {
   AddDurationFlag(command, "--timeout", options.timeout, "How long to wait for the target to catch up");
   command.add_flag("--ignore-offsets", options.ignores_offsets,
                    "Do not compare SOURCE offsets, because every write goes to both clusters");
+  command.add_flag("--unsourced-writes-copied", options.accepts_unsourced_writes,
+                   "State that the target has, and keeps getting, the source's writes without SOURCE");
   AddEndpointFlag(command, "--from", options.source.endpoints,
                   "The source: its nodes, separated by commas, or the directory of a local cluster");
   AddEndpointFlag(command, "--to", options.target.endpoints, "The target, likewise");

@@ -31,7 +31,10 @@ Coordinator::Coordinator(const CoordinatorDependencies& dependencies, std::strin
       segment_client_(dependencies.segment_client),
       session_(dependencies.runtime, rpc_, metadata_, dependencies.revision_file, state_, head),
       term_(dependencies.runtime, dependencies.config, dependencies.tuning, session_),
-      membership_(term_, state_, phases_, previous) {
+      membership_(term_, state_, phases_, previous),
+      switches_(term_, state_, read_fence_,
+                {dependencies.switch_probe, std::bind_front(&Coordinator::HasAuthority, this),
+                 std::bind_front(&Coordinator::SpawnWork, this)}) {
   ParseMessage(head, state_.head);
   if (const std::string& name = previous.last_head.coordinator_name(); !name.empty()) {
     phases_.SetElectionCause(
@@ -58,6 +61,8 @@ Task<> Coordinator::LoadState() {
     if (state_.head.format_version() < 4 && state_.head.last_position() > 0)
       transaction.head.set_may_hold_replay(true);
     transaction.head.set_format_version(std::max(state_.head.format_version(), min_version));
+    if (!state_.head.has_last_unsourced_position())
+      transaction.head.set_last_unsourced_position(state_.head.last_position());
     transaction.head.mutable_revision()->set_term_nonce(term_.GetRuntime().GetRandom());
     pb::TermHistory term_history =
         state_.term_history.rows.empty() ? pb::TermHistory() : state_.term_history.rows.at(0);
@@ -120,6 +125,7 @@ Task<> Coordinator::RunTerm() {
   SpawnWork([this] { return down_nodes_.RunProbes(); });
   SpawnWork([this] { return reachability_.RunPings(); });
   SpawnWork([this] { return announcer_.AnnounceToAll(pb::TermAnnouncement::ELECTED); });
+  switches_.StartMonitor();
   co_await MonitorNodes();
 }
 
@@ -255,6 +261,15 @@ void Coordinator::RequireAuthority() const {
   }
   if (!session_.HasWitnessedLease())
     throw Error(ErrorCode::kTryAgain, "too few nodes answer the coordinator as witnesses of its commits");
+}
+
+bool Coordinator::HasAuthority() const {
+  try {
+    RequireAuthority();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 void Coordinator::CheckHeartbeat(const pb::HeartbeatRequest& request) {
@@ -395,6 +410,7 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   RequireLease();
   pb::ClusterStatus status = status_.DescribeCluster();
   sequencer_.DescribeWrites(status);
+  switches_.DescribeSwitch(status);
   if (!state_.topology) co_return status;
   capacity_.DescribeHeadroom(sequencer_.GetBacklog(), status);
   domains_.DescribeDomains(status);
@@ -462,6 +478,8 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
     co_await read_fence_.SetReads(request);
   } else if (request.has_lock_switch()) {
     co_await read_fence_.LockSwitch(request.lock_switch());
+  } else if (request.has_switch_step()) {
+    co_await switches_.RunStep(request.switch_step());
   } else if (request.has_advance()) {
     co_await AdvanceCounters(request.advance());
   } else if (request.has_finalize_upgrade()) {

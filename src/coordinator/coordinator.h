@@ -5,6 +5,7 @@
 #include "coordinator/health/down_node_prober.h"
 #include "coordinator/health/reachability_monitor.h"
 #include "coordinator/membership/read_fence.h"
+#include "coordinator/membership/switch_participant.h"
 #include "coordinator/membership/term_announcer.h"
 #include "coordinator/rounds/epoch_starter.h"
 #include "coordinator/rounds/round_driver.h"
@@ -23,6 +24,7 @@ struct CoordinatorDependencies {
   ClusterConfig config;
   Tuning tuning;
   segments::RevisionFile& revision_file;
+  SwitchProbe switch_probe;  // It may be empty.
 };
 
 // Methods run on the event loop. Callers keep a shared_ptr for the duration of a call.
@@ -68,6 +70,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void StopWork();
   void RequireLease() const;
   void RequireAuthority() const;
+  bool HasAuthority() const;
   void SpawnWork(std::function<Task<>()> work);
 
   Task<> RenewLeases();
@@ -115,6 +118,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   DownNodeProber down_nodes_{term_, state_, membership_, rpc_};
   StatusReporter status_{term_, state_, phases_, membership_, steps_, repair_, recovery_, down_nodes_};
   ReadFence read_fence_{term_, state_, membership_, rpc_};
+  SwitchParticipant switches_;
   TermAnnouncer announcer_{term_.GetRuntime(), state_, membership_, rpc_};
 
   bool is_loaded_ = false;

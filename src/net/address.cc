@@ -30,6 +30,12 @@ Address ParseAddress(std::string_view text) {
               text);
 }
 
+Address GetReadOnlyAddress(Address address) {
+  constexpr int kPortOffset = 10'000;
+  address.port += address.port < 2 * kPortOffset ? kPortOffset : -kPortOffset;
+  return address;
+}
+
 std::string FormatAddress(const Address& address) {
   if (absl::StrContains(address.host, ':')) return fmt::format("[{}]:{}", address.host, address.port);
   return fmt::format("{}:{}", address.host, address.port);

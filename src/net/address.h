@@ -18,6 +18,10 @@ struct Address {
 Address ParseAddress(std::string_view text);
 std::string FormatAddress(const Address& address);
 
+// Returns the read-only address of the node that listens for Redis clients at `address`. Its port is 10,000
+// higher or, from 20,000 on, that much lower, which avoids the usual ephemeral ports.
+Address GetReadOnlyAddress(Address address);
+
 // Returns nothing if `host` is a name.
 std::optional<boost::asio::ip::address> ParseIpAddress(std::string_view host);
 

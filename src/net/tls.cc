@@ -40,9 +40,10 @@ ssl::context CreateContext() {
   return context;
 }
 
-void LoadAuthority(ssl::context& context, const path& file) {
+// `file` is the origin of `authority`, for the error message.
+void LoadAuthority(ssl::context& context, const path& file, const std::string& authority) {
   boost::system::error_code error;
-  RequireLoaded(file, context.add_certificate_authority(boost::asio::buffer(ReadWholeFile(file)), error));
+  RequireLoaded(file, context.add_certificate_authority(boost::asio::buffer(authority), error));
   // By default, OpenSSL accepts only a self-signed certificate as a trust anchor.
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.native_handle()), X509_V_FLAG_PARTIAL_CHAIN);
   context.set_verify_mode(ssl::verify_peer | ssl::verify_fail_if_no_peer_cert);
@@ -84,7 +85,8 @@ bool IsOnReadOnlyTmpfs(const path& file) {
 
 ssl::context CreateMutualTlsContext(const path& tls_directory) {
   ssl::context context = CreateServerTlsContext(tls_directory);
-  LoadAuthority(context, tls_directory / kAuthorityFileName);
+  const path authority_file = tls_directory / kAuthorityFileName;
+  LoadAuthority(context, authority_file, ReadWholeFile(authority_file));
   context.set_verify_callback(ReportValidityAsExpiry);
   return context;
 }
@@ -103,7 +105,13 @@ ssl::context CreateServerTlsContext(const path& tls_directory) {
 
 ssl::context CreateClientTlsContext(const path& authority_file) {
   ssl::context context = CreateContext();
-  LoadAuthority(context, authority_file);
+  LoadAuthority(context, authority_file, ReadWholeFile(authority_file));
+  return context;
+}
+
+ssl::context CreateClientTlsContextFromPem(const std::string& authority) {
+  ssl::context context = CreateContext();
+  LoadAuthority(context, "the certificate authority", authority);
   return context;
 }
 

@@ -25,6 +25,7 @@ boost::asio::ssl::context CreateServerTlsContext(const std::filesystem::path& tl
 
 // For clients of those listeners. Set boost::asio::ssl::host_name_verification on each stream.
 boost::asio::ssl::context CreateClientTlsContext(const std::filesystem::path& authority_file);
+boost::asio::ssl::context CreateClientTlsContextFromPem(const std::string& authority);
 
 // Explains the OpenSSL error `error_code` of `session`. If a certificate was outside its validity period, the
 // text says whose clock to check.

@@ -424,10 +424,10 @@ class ClusterNode : public Node {
   DiskTester disk_tester_{runtime_, directory_};
   CoordinatorLink link_{options_, environment_, rpc_,           engine_,
                         store_,   segments_,    revision_file_, disk_tester_};
-  Election election_{
-      {runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning, revision_file_},
-      link_,
-      directory_};
+  Election election_{{runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning,
+                      revision_file_, environment_.switch_probe},
+                     link_,
+                     directory_};
   Evacuation evacuation_{runtime_, rpc_, engine_, link_, election_, failure_timeout_};
   WriteBatcher writes_{runtime_, options_.config, segments_, engine_, link_};
   ListFetcher fetcher_{runtime_,   environment_.transport, rpc_,           engine_, link_,

@@ -12,6 +12,7 @@
 #include "node/service.h"
 #include "protocol/release.h"
 #include "protocol/tuning.h"
+#include "protocol/switch_outcome.h"
 #include "row_store/row_cache.h"
 
 namespace snapknn::node {
@@ -34,6 +35,7 @@ struct NodeEnvironment {
   metadata::MetadataStore& metadata;
   row_store::RowCache* row_cache;  // Never null.
   engine::StepTracer* step_tracer = nullptr;
+  SwitchProbe switch_probe;  // If it is empty, the node reaches no other cluster.
 };
 
 class Node : public Service {

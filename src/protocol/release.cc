@@ -6,6 +6,8 @@ namespace snapknn {
 const Release& GetCurrentRelease() {
   static const Release release = [] {
     Release release{.cluster_versions = {8, kClusterVersion9}, .supervisor_versions = {3, 3}};
+    for (const char* field : {"snapknn.pb.AdminRequest.switch_step", "snapknn.pb.AdminRequest.forces_reads"})
+      release.field_versions[field] = kClusterVersion9;
     return release;
   }();
   return release;

@@ -69,10 +69,13 @@ void Cluster::StartProcess(size_t machine) {
       .tuning = scenario_.tuning,
       .release = releases_.GetRelease(machine)};
   machines_[machine].max_cluster_version = releases_.GetRelease(machine).cluster_versions.max;
+  const auto probe_source = [this, &process = *incarnation.process](pb::SwitchSource source) {
+    return switch_probe_(process, std::move(source));
+  };
   try {
     incarnation.node =
         node::StartNode(options, {*incarnation.process, *incarnation.transport, GetDisk(machine),
-                                  *incarnation.metadata, incarnation.row_cache.get()});
+                                  *incarnation.metadata, incarnation.row_cache.get(), nullptr, probe_source});
     incarnation.process->ResumeProcess();
   } catch (const Error& error) {
     HandleFatalError(machine, error);

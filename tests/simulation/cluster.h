@@ -59,6 +59,12 @@ class Cluster {
   bool IsRunning(size_t machine) const { return machines_[machine].incarnation != nullptr; }
   // `machine` must be running.
   Process& GetProcess(size_t machine) { return *machines_[machine].incarnation->process; }
+  node::Node& GetNode(size_t machine) { return *machines_[machine].incarnation->node; }
+
+  // Connects the nodes to other clusters. `probe` gets the process of the node that calls it.
+  void SetSwitchProbe(std::function<Task<SwitchOutcome>(Runtime&, pb::SwitchSource)> probe) {
+    switch_probe_ = std::move(probe);
+  }
 
   void AddMachine();
   // The later processes of `machine` advertise the peer address of `owner`.
@@ -130,6 +136,7 @@ class Cluster {
   std::deque<Machine> machines_;
   std::set<size_t> active_machines_;
   std::shared_ptr<Process> client_;
+  std::function<Task<SwitchOutcome>(Runtime&, pb::SwitchSource)> switch_probe_;
   uint64_t last_incarnation_ = 0;
   bool allows_fatal_errors_ = false;
 };

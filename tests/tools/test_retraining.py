@@ -156,10 +156,10 @@ def test_ab_test(site):
 def test_second_region(site, start_cluster):
     second = start_cluster(**SETTINGS)
     site.variables |= {"FIRST": site.old.endpoints[0], "SECOND": second.endpoints[0]}
-    restore, switches = list_scripts("A second region")
+    restore, switches, split = list_scripts("A second region")
     site.run_script(restore)
     site.start_consumer(second, "v1")
-    settings = [("MOVED", "ON"), ("ON", "MOVED"), ("ON", "ON")]
+    settings = [("MOVED", "ON"), ("ON", "MOVED")]
     with snapknn.Client(site.old.endpoints, standby_endpoints=second.endpoints) as client:
         answers = [client.get_neighbors(0)]
         for command, expected in zip(switches.splitlines(), settings, strict=True):
@@ -171,6 +171,10 @@ def test_second_region(site, start_cluster):
     for earlier, later in itertools.pairwise(answers):
         assert later.snapshot >= earlier.snapshot
         assert later.item_ids[0] >= earlier.item_ids[0]
+    with pytest.raises(subprocess.CalledProcessError):
+        site.run_script(split.replace(" --force", ""))
+    site.run_script(split)
+    assert [cluster.connect().get_status()["reads"] for cluster in (site.old, second)] == ["ON", "ON"]
 
 
 def test_consumer_refuses_the_vectors_of_another_model(start_cluster, tmp_path):

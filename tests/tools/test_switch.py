@@ -19,6 +19,7 @@ import pytest
 
 import snapknn
 from tests.fault.shim import Shim
+from tests.support.client import Client, wait_until
 from tests.support.cluster import BINARY, run_snapknn
 from tests.tools.switch_readers import ITEM_COUNT, USER_COUNT, K, embed_item, embed_user, run_readers
 
@@ -150,16 +151,20 @@ def run_switch_with_fault(source, target, pattern, step_index, inject_fault, *fl
     return is_injected.is_set(), process.returncode, errors
 
 
-# Every command of a switch that changes a cluster, apart from the renewals and releases of locks and pins.
-EVERY_STEP = r"KNN\.(ADMIN (SET|ADVANCE|LOCK-SWITCH (?P<old>\w*) (?!(?P=old)$)\w)|SNAPSHOT|EXPORT .* OFFSETS)"
+# Every command of a switch that changes a cluster, apart from the renewals and the releases of pins.
+EVERY_STEP = r'KNN\.(ADMIN (SWITCH \{"action"|ADVANCE)|SNAPSHOT|EXPORT .* OFFSETS)'
+
+
+def create_step_pattern(action):
+    return rf'KNN\.ADMIN SWITCH \{{"action":"{action}"'
 
 
 def test_a_repeated_switch_changes_nothing_and_the_swapped_one_rolls_back(sides):
     old, new, readers = sides
     complete_switch(old, new, readers)
-    lock = old.client.get_status()["switch_lock"]
+    change_count = old.client.get_status()["switch_state"]["change_count"]
     assert "already MOVED" in run_switch(old, new).stdout
-    assert old.client.get_status()["switch_lock"] == lock
+    assert old.client.get_status()["switch_state"]["change_count"] == change_count
     assert old.client.get_status()["read_destinations"] == new.cluster.endpoints
     complete_switch(new, old, readers)
     assert "both cluster" in run_switch(old, old, check=False).stderr
@@ -175,7 +180,7 @@ def test_a_lagging_target_restores_both_settings(start_cluster):
         assert text in result.stderr
         statuses = [cluster.connect().get_status() for cluster in (source, target)]
         assert [status["reads"] for status in statuses] == ["ON", target_reads]
-        assert [status["switch_lock"]["owner"] for status in statuses] == ["", ""]
+        assert [status["switch_state"]["phase"] for status in statuses] == ["IDLE", "IDLE"]
 
     rows = {"item_ids": [1], "item_vectors": [[1]], "user_ids": [1], "user_vectors": [[1]]}
     with snapknn.Client(source.endpoints) as source_client, snapknn.Client(target.endpoints) as target_client:
@@ -247,10 +252,10 @@ def test_a_target_whose_clock_is_ahead_has_the_last_takedown(start_cluster, tmp_
             assert list(old.get_neighbors(1).item_ids) == [2]
 
         sides = [SimpleNamespace(cluster=cluster) for cluster in (source, target)]
-        assert run_switch_with_fault(*sides, "source KNN.ADMIN SET READS OFF", 0, take_down_item)[:2] == (
-            True,
-            0,
+        result = run_switch_with_fault(
+            *sides, create_step_pattern("PAUSE"), 0, take_down_item, "--unsourced-writes-copied"
         )
+        assert result[:2] == (True, 0)
         assert list(new.get_neighbors(1).item_ids) == [2]
 
 
@@ -268,12 +273,41 @@ def test_secured_clusters_may_differ_in_authority_and_password(start_cluster, tm
         run_snapknn(*command, "--to-password-file", files[1]["password_file"])
         assert client.get_neighbors(1).snapshot > snapshot
 
+    # The target of a rollback whose tool is gone has only the authority of its source.
+    source_client, target_client = (
+        Client(cluster.endpoints[0], tls_ca_file=tmp_path / "ca.pem", password=password.strip())
+        for cluster, password in zip((target, source), passwords[::-1], strict=True)
+    )
+    source_status, target_status = source_client.get_status(), target_client.get_status()
+    change_count = source_status["switch_state"]["change_count"]
+    step = {
+        "switch_id": "rollback",
+        "pause_number": 1,
+        "pause_limit_ms": 10_000,
+        "target_snapshot": 2**50,
+        "destinations": source.endpoints,
+        "source": {
+            "cluster_id": source_status["cluster_id"],
+            "change_count": change_count + 1,
+            "endpoints": target.endpoints,
+            "tls_authority": (tmp_path / "ca.pem").read_text(),
+            "received_release_ids": source_status["switch_state"]["received_release_ids"],
+        },
+    }
+    for action in ("BEGIN", "PREPARE", "PAUSE", "COMMIT"):
+        client, status = (target_client, target_status) if action == "PREPARE" else (source_client, source_status)
+        fields = {"action": action, "expected_change_count": status["switch_state"]["change_count"]}
+        client.execute("KNN.ADMIN", "SWITCH", json.dumps(step | fields))
+    wait_until(lambda: target_client.get_status()["reads"] == "ON", "the target has learned of the commit")
+    source_client.close()
+    target_client.close()
+
 
 def test_the_source_serves_again_if_the_target_stalls_behind_the_fence(sides):
     old, new, readers = sides
 
     def stall_target(command):
-        if command.startswith("source KNN.ADMIN SET READS OFF") and old.client.get_offset("stall") == 0:
+        if re.search(create_step_pattern("PAUSE"), command) and old.client.get_offset("stall") == 0:
             old.client.wait_until_visible(old.client.write_atomically(source=("stall", 0, 1)))
 
     with intercept_switch(old, new, stall_target) as process:
@@ -286,7 +320,7 @@ def test_the_source_serves_again_if_the_target_stalls_behind_the_fence(sides):
     complete_switch(new, old, readers)
 
 
-def test_a_concurrent_switch_is_refused_and_a_paused_one_loses_its_lock(sides):
+def test_a_concurrent_switch_is_refused_and_a_suspended_one_is_aborted(sides):
     old, new, readers = sides
 
     def run_other_switches(process):
@@ -294,13 +328,14 @@ def test_a_concurrent_switch_is_refused_and_a_paused_one_loses_its_lock(sides):
             errors.append(run_switch(source, target, check=False).stderr)
         process.send_signal(signal.SIGSTOP)
         try:
+            complete_switch(old, new, readers)
             complete_switch(new, old, readers)
         finally:
             process.send_signal(signal.SIGCONT)
 
     errors = []
     result = run_switch_with_fault(
-        old, new, "target KNN.ADMIN SET READS ON", 0, run_other_switches, "--request-timeout", "60s"
+        old, new, create_step_pattern("COMMIT"), 0, run_other_switches, "--request-timeout", "60s"
     )
     assert ["another switch is running" in error for error in errors] == [True, True]
     assert result[:2] == (True, 1)
@@ -325,21 +360,51 @@ def interrupt_every_step(sides, pattern):
 
 
 @pytest.mark.parametrize(
-    ("role", "setting", "target_reads"), [("source", "OFF", "MOVED"), ("target", "ON", "ON")]
+    ("action", "target_reads"), [("PAUSE", "MOVED"), ("ACTIVATE", "ON")]
 )
-def test_a_killed_switch_can_be_repeated(sides, role, setting, target_reads):
+def test_a_killed_switch_can_be_repeated(sides, action, target_reads):
     old, new, readers = sides
     complete_switch(old, new, readers)
-    assert run_switch_with_fault(new, old, f"{role} KNN.ADMIN SET READS {setting}", 0, subprocess.Popen.kill)[
+    assert run_switch_with_fault(new, old, create_step_pattern(action), 0, subprocess.Popen.kill)[
         0
     ]
     assert (new.get_reads(), old.get_reads()) == ("OFF", target_reads)
     complete_switch(new, old, readers)
 
 
+@pytest.mark.parametrize(("action", "serving_index"), [("PAUSE", 0), ("COMMIT", 1)])
+def test_the_clusters_end_a_killed_switch(sides, action, serving_index):
+    old, new, readers = sides
+    assert run_switch_with_fault(old, new, create_step_pattern(action), 0, subprocess.Popen.kill)[0]
+    wait_until(
+        lambda: all(side.client.get_status()["switch_state"]["phase"] == "IDLE" for side in (old, new)),
+        "both clusters have ended the switch",
+        timeout_s=30,
+    )
+    assert [side.get_reads() == "ON" for side in (old, new)] == [serving_index == 0, serving_index == 1]
+    readers.wait_for_model(sides[serving_index].model)
+    if serving_index == 1:
+        complete_switch(new, old, readers)
+
+
+def test_set_reads_during_the_pause_leaves_only_the_source_on(sides):
+    old, new, readers = sides
+    exit_code, errors = run_switch_with_fault(
+        old,
+        new,
+        create_step_pattern("COMMIT"),
+        0,
+        lambda _: run_snapknn("set", "--endpoint", old.cluster.directory, "--reads", "on"),
+    )[1:]
+    assert exit_code == 1
+    assert "has intervened" in errors
+    assert old.get_reads() == "ON" != new.get_reads()
+    readers.wait_for_model("v1")
+
+
 @pytest.mark.slow
 def test_the_tool_is_killed_at_every_step(sides):
-    assert interrupt_every_step(sides, EVERY_STEP) >= 11
+    assert interrupt_every_step(sides, EVERY_STEP) >= 10
 
 
 @pytest.mark.slow

@@ -230,6 +230,11 @@ uint64_t Sequencer::AcceptWrite(OpenRecord& open, const PendingBatch& batch, con
   if (write.has_min_expire_time_ms())
     schedule_.RecordExpireTime(open.transaction, write.min_expire_time_ms());
   if (write.deletes_users()) open.transaction.head.set_last_deletion_position(position);
+  // The rows that precede all offsets are the initial load, which the target of a switch gets separately.
+  const bool removes_rows = write.removal_count() > 0 || write.deletes_users();
+  const bool adds_rows = write.item_count() > 0 || write.user_count() > 0 || write.exclusion_count() > 0;
+  if (!write.has_source() && (removes_rows || (adds_rows && offsets_.HasSources(open.offsets))))
+    open.transaction.head.set_last_unsourced_position(position);
   return position;
 }
 

@@ -29,6 +29,8 @@ class SourceOffsets {
   void LoadPages();
   void AddRecord(const pb::LogRecord& record);
 
+  bool HasSources(const Updates& updates) const { return end_index_ > 0 || !updates.offsets.empty(); }
+
   // Throws Error(kConflict) unless the expected offset is the stored one, and Error(kInvalid) for a new name
   // beyond the limit.
   void CheckOffset(const pb::WriteRequest::Source& source, const Updates& updates) const;

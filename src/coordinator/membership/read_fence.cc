@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "coordinator/membership/switch_state.h"
 #include "protocol/read_setting.h"
+#include "protocol/release.h"
 
 namespace snapknn::coordinator {
 
@@ -20,6 +22,13 @@ Task<> ReadFence::LockSwitch(pb::AdminRequest::LockSwitch request) {
   co_await term_.CommitTransaction([&](Transaction& transaction) {
     pb::SwitchLock& lock = *transaction.head.mutable_switch_lock();
     if (lock.owner() != request.owner()) RequireLockOwner(request.expected_owner());
+    if (lock.owner() != request.owner() && !request.owner().empty() &&
+        transaction.head.format_version() >= kClusterVersion9) {
+      throw Error(ErrorCode::kInvalid,
+                  "the cluster has version {}, so a switch needs the `snapknn` of release 0.8 or later",
+                  transaction.head.format_version());
+    }
+    lock_renewal_time_ = term_.GetTime();
     lock.set_owner(request.owner());
     lock.set_renewal_count(lock.renewal_count() + 1);
   });
@@ -34,11 +43,14 @@ Task<> ReadFence::SetReads(pb::AdminRequest request) {
     if (request_time < request_time_)
       throw Error(ErrorCode::kTryAgain, "a later request to set the reads came first");
     request_time_ = request_time;
-    if (request.switch_owner().empty() && head.has_switch_lock()) head.mutable_switch_lock()->clear_owner();
+    if (request.switch_owner().empty()) {
+      ApplyReadSetting(request.reads(), request.forces_reads(), head);
+      if (head.has_switch_lock()) head.mutable_switch_lock()->clear_owner();
+    } else {
+      StoreReadMode(request.reads(), head);
+    }
     const std::string text = FormatReadSetting(request.reads());
-    if (text == FormatReadSetting(head.reads())) return;
-    request.mutable_reads()->set_change_count(head.reads().change_count() + 1);
-    *head.mutable_reads() = request.reads();
+    if (text == FormatReadSetting(state_.head.reads())) return;
     transaction.RunAfterCommit([text] { spdlog::info("the reads are now {}", text); });
   });
   // An earlier attempt may have stored the setting and failed before this step.

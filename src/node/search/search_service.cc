@@ -51,7 +51,9 @@ size_t SearchService::EstimateTransferBytes(const SearchRequest& request) const 
 }
 
 void SearchService::StartSearch(SearchRequest request, Callback<LookupReply> callback) {
-  if (std::optional<Error> error = ValidateRequest(request)) return callback(*std::move(error));
+  // After a switch, a request may be meant for the other cluster's model and dimension.
+  if (std::optional<Error> error = ValidateRequest(request))
+    return callback(FindRefusal(request).value_or(*std::move(error)));
   queue_.push_back({std::move(request), std::move(callback), runtime_.GetMonotonicTime()});
   if (!std::exchange(is_running_, true)) SpawnTask(runtime_, [this] { return RunBatches(); });
 }

@@ -111,6 +111,8 @@ void AddClusterMetrics(MetricList& list, const pb::ClusterStatus& status) {
                 std::ranges::count(status.nodes(), "down", &pb::NodeStatus::state));
   list.AddValue("problems", "Entries of the status that need an operator's attention",
                 status.problems_size());
+  list.AddValue("switch_blocked", "Whether a switch that cannot end keeps the reads fenced",
+                status.switch_state().is_blocked());
   double max_ball_count = 0;
   double total_ball_count = 0;
   for (const pb::NodeStatus& node : status.nodes()) {

@@ -29,12 +29,27 @@ void WriteCommandDescription(RespWriter& writer, std::string_view name, Role rol
 
 }  // namespace
 
+// The destinations of a setting without a switch are the operator's, and stay as they are.
+bool RespConnection::NeedsReadOnlyEndpoints(bool are_of_other_cluster) const {
+  if (!are_of_other_cluster) return port_ == Port::kReadOnly;
+  return !front_end_.service.GetReadSetting().release_id().empty() && checks_cluster_id_ != true;
+}
+
+void RespConnection::WriteReadError(RespWriter& writer, const Error& error) const {
+  if (error.GetCode() != ErrorCode::kMoved || !NeedsReadOnlyEndpoints(/*are_of_other_cluster=*/true))
+    return writer.WriteError(error);
+  writer.WriteError(ConvertToReadOnlyRedirect(error.what()));
+}
+
 void RespConnection::RunKeyGet(Arguments arguments) {
   RequireArgumentCount("GET", arguments, 1, 1);
   const node::Service& service = front_end_.service;
   node::LookupRequest request = ParseLookupKeys(arguments, service.GetConfig().k);
-  if (const std::string_view endpoint = service.FindRedirect(request); !endpoint.empty())
-    return ReplyError(FormatRedirect(GetIdSlot(request.user_ids[0]), endpoint));
+  checks_cluster_id_ = false;
+  if (const std::string_view endpoint = service.FindRedirect(request); !endpoint.empty()) {
+    return ReplyError(FormatRedirect(GetIdSlot(request.user_ids[0]), endpoint,
+                                     NeedsReadOnlyEndpoints(/*are_of_other_cluster=*/false)));
+  }
   const LookupFormat format{.with_scores = request.with_scores, .values = LookupFormat::Values::kOne};
   StartLookup(std::move(request), format);
 }
@@ -48,6 +63,7 @@ void RespConnection::RunMultiGet(Arguments arguments) {
 
 void RespConnection::RunCluster(Arguments arguments) {
   const node::Service& service = front_end_.service;
+  checks_cluster_id_ = false;
   const bool is_moved = service.GetReadSetting().mode() == pb::ReadSetting::MOVED;
   const std::optional<ShardHash> hash = service.GetShardHash();
   if (!is_moved && !hash) throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
@@ -71,8 +87,9 @@ void RespConnection::RunCluster(Arguments arguments) {
   }
   const auto reply_with_view = [&](auto write, auto... parameters) {
     RequireArgumentCount("CLUSTER " + name, arguments.subspan(1), 0, 0);
-    const ClusterView view = is_moved ? ClusterView(service.GetReadSetting())
-                                      : ClusterView(service.GetRoutingTable(), service.IsCutOff());
+    ClusterView view = is_moved ? ClusterView(service.GetReadSetting())
+                                : ClusterView(service.GetRoutingTable(), service.IsCutOff());
+    if (NeedsReadOnlyEndpoints(is_moved)) view.UseReadOnlyPorts();
     Reply([&](RespWriter& writer) { (view.*write)(writer, parameters...); });
   };
   if (IsKeyword(name, "SLOTS")) return reply_with_view(&ClusterView::WriteSlots);

@@ -31,12 +31,20 @@ ClusterView::ClusterView(const pb::ReadSetting& setting) {
 }
 
 // A node's ID has 40 hexadecimal digits. It follows from the endpoint, so two clusters agree on it.
-void ClusterView::AddNode(const std::string& endpoint, bool is_self) {
+std::string ClusterView::Node::GetId() const {
   constexpr size_t kIdBytes = 20;
+  const std::string endpoint = net::FormatAddress(address);
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(endpoint.data()), endpoint.size(), digest.data());
-  nodes_.push_back({net::ParseAddress(endpoint),
-                    fmt::format("{:02x}", fmt::join(std::span(digest).first(kIdBytes), "")), is_self});
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(kIdBytes), ""));
+}
+
+void ClusterView::AddNode(const std::string& endpoint, bool is_self) {
+  nodes_.push_back({net::ParseAddress(endpoint), is_self});
+}
+
+void ClusterView::UseReadOnlyPorts() {
+  for (Node& node : nodes_) node.address = net::GetReadOnlyAddress(node.address);
 }
 
 void ClusterView::AssignSlots(uint32_t last, size_t node_index) {
@@ -49,6 +57,8 @@ void ClusterView::AssignSlots(uint32_t last, size_t node_index) {
 }
 
 void ClusterView::WriteSlots(RespWriter& writer) const {
+  std::vector<std::string> ids;
+  for (const Node& node : nodes_) ids.push_back(node.GetId());
   writer.BeginArray(ranges_.size());
   for (const SlotRange& range : ranges_) {
     const Node& node = nodes_[range.node_index];
@@ -58,7 +68,7 @@ void ClusterView::WriteSlots(RespWriter& writer) const {
     writer.BeginArray(3);
     writer.WriteBulk(node.address.host);
     writer.WriteInteger(node.address.port);
-    writer.WriteBulk(node.id);
+    writer.WriteBulk(ids[range.node_index]);
   }
 }
 
@@ -83,7 +93,7 @@ void ClusterView::WriteShards(RespWriter& writer, bool uses_tls) const {
     writer.WriteBulk("nodes");
     writer.BeginArray(1);
     writer.BeginMap(7 + uses_tls);
-    write_text("id", node.id);
+    write_text("id", node.GetId());
     write_number("port", node.address.port);
     if (uses_tls) write_number("tls-port", node.address.port);
     write_text("ip", node.address.host);
@@ -98,7 +108,7 @@ void ClusterView::WriteNodes(RespWriter& writer) const {
   std::string text;
   const auto output = std::back_inserter(text);
   for (const Node& node : nodes_) {
-    fmt::format_to(output, "{} {}:{}@0 {}master - 0 0 {} connected", node.id, node.address.host,
+    fmt::format_to(output, "{} {}:{}@0 {}master - 0 0 {} connected", node.GetId(), node.address.host,
                    node.address.port, node.is_self ? "myself," : "", epoch_);
     for (const size_t index : node.range_indices) {
       const SlotRange& range = ranges_[index];
@@ -121,9 +131,17 @@ void ClusterView::WriteInfo(RespWriter& writer) const {
 }
 
 // Clients split the address at its last colon, and expect no brackets around an IPv6 address.
-std::string FormatRedirect(uint32_t slot, std::string_view endpoint) {
-  const net::Address address = net::ParseAddress(endpoint);
+std::string FormatRedirect(uint32_t slot, std::string_view endpoint, bool uses_read_only_port) {
+  net::Address address = net::ParseAddress(endpoint);
+  if (uses_read_only_port) address = net::GetReadOnlyAddress(address);
   return fmt::format("MOVED {} {}:{}", slot, address.host, address.port);
+}
+
+std::string ConvertToReadOnlyRedirect(std::string_view message) {
+  const size_t port_offset = message.rfind(':') + 1;
+  const auto port = static_cast<uint16_t>(std::stoi(std::string(message.substr(port_offset))));
+  return fmt::format("MOVED {}{}", message.substr(0, port_offset),
+                     net::GetReadOnlyAddress({.port = port}).port);
 }
 
 }  // namespace snapknn::server

@@ -18,6 +18,8 @@ class ClusterView {
   // Lists the destinations of MOVED. They then redirect a client to the owners in their own cluster.
   explicit ClusterView(const pb::ReadSetting& setting);
 
+  void UseReadOnlyPorts();
+
   void WriteSlots(RespWriter& writer) const;
   void WriteShards(RespWriter& writer, bool uses_tls) const;
   void WriteNodes(RespWriter& writer) const;
@@ -31,8 +33,9 @@ class ClusterView {
     size_t node_index;
   };
   struct Node {
+    std::string GetId() const;
+
     net::Address address;
-    std::string id;
     bool is_self;
     std::vector<size_t> range_indices;
   };
@@ -47,6 +50,8 @@ class ClusterView {
 };
 
 // Returns the error that sends a client to `endpoint`.
-std::string FormatRedirect(uint32_t slot, std::string_view endpoint);
+std::string FormatRedirect(uint32_t slot, std::string_view endpoint, bool uses_read_only_port);
+// Returns the error for the `message` of an Error(kMoved), with the read-only port of its endpoint.
+std::string ConvertToReadOnlyRedirect(std::string_view message);
 
 }  // namespace snapknn::server

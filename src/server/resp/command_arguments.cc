@@ -2,12 +2,14 @@
 
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
+#include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
 
 #include "protocol/history_limits.h"
 #include "protocol/label_json.h"
 #include "protocol/read_setting.h"
+#include "protocol/switch_outcome.h"
 #include "protocol/write_request.h"
 
 namespace snapknn::server {
@@ -109,6 +111,16 @@ std::string TakeLockOwner(OptionReader& reader) {
   if (owner.size() <= kMaxOwnerBytes && std::ranges::all_of(owner, absl::ascii_isgraph)) return owner;
   throw Error(ErrorCode::kInvalid, "the owner is '{}', but must be at most {} visible ASCII characters",
               TruncateText(owner), kMaxOwnerBytes);
+}
+
+pb::SwitchStep ParseSwitchStep(const std::string& json) {
+  constexpr size_t kMaxStepBytes = 2 * kMaxSwitchAuthorityBytes;
+  pb::SwitchStep step;
+  if (json.size() > kMaxStepBytes || !google::protobuf::util::JsonStringToMessage(json, &step).ok()) {
+    throw Error(ErrorCode::kInvalid, "SWITCH is '{}', but must be a step in JSON of at most {} bytes",
+                TruncateText(json), kMaxStepBytes);
+  }
+  return step;
 }
 
 std::string ParseSearchFilter(std::string_view json) {
@@ -389,6 +401,7 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
       *request.mutable_reads() =
           ParseReadSetting(reader.Accept("MOVED") ? "MOVED " + reader.TakeValue() : reader.TakeValue());
       if (reader.Accept("OWNER")) request.set_switch_owner(TakeLockOwner(reader));
+      request.set_forces_reads(reader.Accept("FORCE"));
     } else {
       if (!reader.Accept("SNAPSHOT-INTERVAL")) reader.RejectNext("SNAPSHOT-INTERVAL or READS");
       request.set_snapshot_interval_ms(reader.TakeNumber(0, kMaxReplyInteger));
@@ -396,6 +409,8 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   } else if (reader.Accept("LOCK-SWITCH")) {
     request.mutable_lock_switch()->set_expected_owner(TakeLockOwner(reader));
     request.mutable_lock_switch()->set_owner(TakeLockOwner(reader));
+  } else if (reader.Accept("SWITCH")) {
+    *request.mutable_switch_step() = ParseSwitchStep(reader.TakeValue());
   } else if (reader.Accept("ADVANCE")) {
     pb::AdminRequest::Advance& advance = *request.mutable_advance();
     if (reader.Accept("POSITION")) advance.set_position(reader.TakeNumber());
@@ -406,7 +421,7 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   if (reader.HasMore() || request.action_case() == pb::AdminRequest::ACTION_NOT_SET) {
     reader.RejectNext(
         "DRAIN name [COPIES n], UNDRAIN name, REPLAN, FINALIZE, SET SNAPSHOT-INTERVAL ms, SET READS value "
-        "[OWNER owner], LOCK-SWITCH expected_owner owner, or ADVANCE "
+        "[FORCE], SWITCH step, or ADVANCE "
         "[POSITION p] [SNAPSHOT n] [TIME ms]");
   }
   return request;

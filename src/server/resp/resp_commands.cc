@@ -2,6 +2,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "protocol/label_json.h"
+#include "protocol/switch_outcome.h"
 #include "protocol/write_request.h"
 #include "server/http/json.h"
 #include "server/resp/resp_connection.h"
@@ -113,7 +114,7 @@ void RespConnection::CompleteLookup(uint64_t number, Result<node::LookupReply>& 
     answered_lookups_.emplace_back(reply.receive_time, 0);
   ++answered_lookups_.back().second;
   if (!result.IsOk())
-    return CompleteReply(number, [&](RespWriter& writer) { writer.WriteError(result.GetError()); });
+    return CompleteReply(number, [&](RespWriter& writer) { WriteReadError(writer, result.GetError()); });
   front_end_.counters.CountUsers(result.GetValue());
   if (reply.byte_count <= kMaxEncodedLookupBytes)
     return CompleteReply(number,
@@ -136,7 +137,8 @@ void RespConnection::RunSearch(Arguments arguments) {
     const auto complete = [self = GetSelf(), number, format](Result<node::LookupReply> result) {
       self->front_end_.counters.search_count += result.IsOk();
       self->CompleteReply(number, [&](RespWriter& writer) {
-        result.IsOk() ? writer.WriteSearch(result.GetValue(), format) : writer.WriteError(result.GetError());
+        result.IsOk() ? writer.WriteSearch(result.GetValue(), format)
+                      : self->WriteReadError(writer, result.GetError());
       });
     };
     front_end_.service.StartSearch(std::move(request), complete);
@@ -300,6 +302,19 @@ void RespConnection::RunAdmin(Arguments arguments) {
     co_return true;
   };
   RunExclusively(run_action, [](RespWriter& writer, bool) { writer.WriteStatus("OK"); });
+}
+
+// The target of a switch has no password of its source. The reply comes from this node's memory, and tells
+// nothing to a caller who lacks the random IDs.
+void RespConnection::RunSwitchOutcome(Arguments arguments) {
+  RequireArgumentCount("KNN.SWITCH", arguments, 3, 3);
+  pb::SwitchSource source;
+  source.set_cluster_id(std::move(arguments[0]));
+  source.set_switch_id(std::move(arguments[1]));
+  source.set_change_count(ParseNumber("the change count", arguments[2]));
+  const node::Service& service = front_end_.service;
+  const SwitchOutcome outcome = GetSwitchOutcome(source, service.GetClusterId(), service.GetReadSetting());
+  Reply([&](RespWriter& writer) { writer.WriteBulk(GetSwitchOutcomeName(outcome)); });
 }
 
 }  // namespace snapknn::server

@@ -32,11 +32,12 @@ void RespConnection::RequireArgumentCount(std::string_view command, Arguments ar
   }
 }
 
-void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket) {
+void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket, Port port) {
   net::SetKeepAlive(socket, 60s);
   net::LimitUnsentBytes(socket);
   const auto connection =
       std::make_shared<RespConnection>(front_end, front_end.arrival_clock.GetBacklogArrivalTime(socket));
+  connection->port_ = port;
   if (const std::optional<Error>& refusal = connection->slot_.GetRefusal()) {
     connection->ReplyError(*refusal);
     connection->CloseAfterReplies();
@@ -344,20 +345,35 @@ std::span<const RespConnection::Command> RespConnection::GetCommands() {
   using Self = RespConnection;
   static constexpr auto kCommands = std::to_array<Command>({
       // The search is linear, so the most frequent commands come first.
-      {"KNN.GET", Role::kRead, &Self::RunGet},         {"GET", Role::kRead, &Self::RunKeyGet},
-      {"MGET", Role::kRead, &Self::RunMultiGet},       {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
-      {"KNN.SEARCH", Role::kRead, &Self::RunSearch},   {"KNN.CHANGES", Role::kRead, &Self::RunChanges},
-      {"KNN.OFFSET", Role::kRead, &Self::RunOffset},   {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},
-      {"KNN.INFO", Role::kRead, &Self::RunRecord},     {"KNN.STATUS", Role::kRead, &Self::RunStatus},
-      {"KNN.NODES", Role::kRead, &Self::RunNodes},     {"KNN.ITEM", Role::kRead, &Self::RunItem},
-      {"KNN.USER", Role::kRead, &Self::RunUser},       {"KNN.EXPORT", Role::kAdmin, &Self::RunExport},
-      {"KNN.ADMIN", Role::kAdmin, &Self::RunAdmin},    {"PING", Role::kRead, &Self::RunPing},
-      {"ECHO", Role::kRead, &Self::RunEcho},           {"SELECT", Role::kRead, &Self::RunSelect},
-      {"INFO", Role::kRead, &Self::RunInfo},           {"CLIENT", Role::kRead, &Self::RunClient},
-      {"MULTI", Role::kNone, &Self::RunMulti},         {"QUIT", Role::kNone, &Self::RunQuit},
-      {"AUTH", Role::kNone, &Self::RunAuth},           {"HELLO", Role::kNone, &Self::RunHello},
-      {"KNN.HISTORY", Role::kRead, &Self::RunHistory}, {"CLUSTER", Role::kRead, &Self::RunCluster},
-      {"COMMAND", Role::kRead, &Self::RunCommandList}, {"READONLY", Role::kRead, &Self::RunReadOnly},
+      {"KNN.GET", Role::kRead, &Self::RunGet},
+      {"GET", Role::kRead, &Self::RunKeyGet},
+      {"MGET", Role::kRead, &Self::RunMultiGet},
+      {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
+      {"KNN.SEARCH", Role::kRead, &Self::RunSearch},
+      {"KNN.CHANGES", Role::kRead, &Self::RunChanges},
+      {"KNN.OFFSET", Role::kRead, &Self::RunOffset},
+      {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},
+      {"KNN.INFO", Role::kRead, &Self::RunRecord},
+      {"KNN.STATUS", Role::kRead, &Self::RunStatus},
+      {"KNN.NODES", Role::kRead, &Self::RunNodes},
+      {"KNN.ITEM", Role::kRead, &Self::RunItem},
+      {"KNN.USER", Role::kRead, &Self::RunUser},
+      {"KNN.EXPORT", Role::kAdmin, &Self::RunExport},
+      {"KNN.ADMIN", Role::kAdmin, &Self::RunAdmin},
+      {"PING", Role::kRead, &Self::RunPing},
+      {"ECHO", Role::kRead, &Self::RunEcho},
+      {"SELECT", Role::kRead, &Self::RunSelect},
+      {"INFO", Role::kRead, &Self::RunInfo},
+      {"CLIENT", Role::kRead, &Self::RunClient},
+      {"MULTI", Role::kNone, &Self::RunMulti},
+      {"QUIT", Role::kNone, &Self::RunQuit},
+      {"AUTH", Role::kNone, &Self::RunAuth},
+      {"HELLO", Role::kNone, &Self::RunHello},
+      {"KNN.HISTORY", Role::kRead, &Self::RunHistory},
+      {"CLUSTER", Role::kRead, &Self::RunCluster},
+      {"COMMAND", Role::kRead, &Self::RunCommandList},
+      {"READONLY", Role::kRead, &Self::RunReadOnly},
+      {"KNN.SWITCH", Role::kNone, &Self::RunSwitchOutcome},
   });
   return kCommands;
 }
@@ -397,6 +413,15 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
                           : fmt::format("NOPERM {} needs the role {}, but this connection has {}",
                                         command->name, GetRoleName(command->role), GetRoleName(role_)));
   }
+  if (port_ == Port::kReadOnly && command->role > Role::kRead) {
+    return ReplyError(
+        Error(ErrorCode::kInvalid,
+              "{} is refused on the read-only port, to which a switch redirects readers: send it "
+              "with a standalone client to the cluster that it is meant for",
+              command->name));
+  }
+  if (!checks_cluster_id_ && command->role != Role::kNone && command->name != "CLIENT")
+    checks_cluster_id_ = name == "INFO" && arguments.size() == 1;
   try {
     (this->*command->run)(Arguments(arguments).subspan(1));
   } catch (const Error& error) {

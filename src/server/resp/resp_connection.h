@@ -15,8 +15,10 @@ namespace snapknn::server {
 
 class RespConnection : public net::Connection {
  public:
+  enum class Port : uint8_t { kMain, kReadOnly };  // See read_only_listener.h.
+
   // The connection keeps itself alive until it closes.
-  static void AcceptClient(FrontEnd& front_end, net::TcpSocket socket);
+  static void AcceptClient(FrontEnd& front_end, net::TcpSocket socket, Port port = Port::kMain);
 
   explicit RespConnection(FrontEnd& front_end, std::optional<Duration> backlog_arrival_time = {})
       : front_end_(front_end), arrival_(front_end.arrival_clock, backlog_arrival_time) {}
@@ -167,8 +169,13 @@ class RespConnection : public net::Connection {
   void RunExport(Arguments arguments);
   void ExportOffsets(const pb::PinRequest& pin, uint64_t number);
   void RunAdmin(Arguments arguments);
+  void RunSwitchOutcome(Arguments arguments);
 
   // In cluster_commands.cc.
+  // Returns whether the endpoints that the client is sent to must be read-only ones.
+  bool NeedsReadOnlyEndpoints(bool are_of_other_cluster) const;
+  // Writes the error of a lookup or a search.
+  void WriteReadError(RespWriter& writer, const Error& error) const;
   void RunKeyGet(Arguments arguments);
   void RunMultiGet(Arguments arguments);
   void RunCluster(Arguments arguments);
@@ -198,6 +205,10 @@ class RespConnection : public net::Connection {
   bool is_refusing_commands_ = false;  // Until the client reads.
   RespParser parser_;
   Role role_ = front_end_.credentials.GetAnonymousRole();
+  Port port_ = Port::kMain;
+  // Our own clients start with a plain INFO to check the cluster's ID, so no redirection takes their writes
+  // elsewhere. The value is unset until the first command after the handshake.
+  std::optional<bool> checks_cluster_id_;
   bool is_waiting_for_slice_ = false;
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;

@@ -1,216 +1,32 @@
 #include "tools/backup/reader_switch.h"
 
-#include <absl/time/clock.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
 #include <optional>
 
 #include "base/error.h"
+#include "net/address.h"
 #include "protocol/read_setting.h"
 #include "protocol/release.h"
-#include "tools/backup/switch_lock.h"
-#include "tools/formats/field_text.h"
+#include "tools/backup/switch_side.h"
+#include "tools/backup/target_catch_up.h"
+#include "tools/formats/mapped_file.h"
 
 namespace snapknn::transfer {
 namespace {
 
-using SwitchClock = std::chrono::steady_clock;
-
-constexpr int64_t kMinSnapshotGap = 64;
-constexpr int64_t kMaxSnapshotGap = 1 << 20;
 // If the target does not catch up in this time behind the fence, the source serves again. After
 // kShortPauseCount attempts the limit doubles each time, since the target's rounds may never be that short.
-constexpr int kShortPauseCount = 3;
+constexpr uint32_t kShortPauseCount = 3;
 constexpr std::chrono::milliseconds kFirstPauseLimit{500};
 // Before the fence, the target gets this many chances to catch up between two snapshots of the source.
 constexpr int kUnfencedCatchUpCount = 4;
-constexpr std::chrono::milliseconds kCatchUpPollPeriod{10};
-constexpr std::chrono::seconds kWaitReportPeriod{5};
-// A snapshot is taken once this many of the lagging sources have stored their offsets. It then shows all
-// others.
-constexpr size_t kMaxPolledSourceCount = 32;
-
-struct PublishedState {
-  pb::SnapshotRecord record;
-  client::SourceOffsets offsets;
-};
-
-PublishedState ReadPublishedState(client::Client& client, bool ignores_offsets) {
-  while (true) {
-    PublishedState state{.record = client.GetRecord()};
-    if (ignores_offsets) return state;
-    pb::PinRequest pin;
-    pin.set_snapshot(state.record.snapshot());
-    pin.set_lease(client::CreateToken());
-    try {
-      state.offsets = client.ExportOffsets(pin);
-      pin.set_releases(true);
-      client.PinSnapshot(pin);
-      return state;
-    } catch (const Error& error) {
-      if (error.GetCode() != ErrorCode::kGone) throw;
-    }
-  }
-}
-
-client::SourceOffsets ListLaggingOffsets(const PublishedState& target, const PublishedState& goal) {
-  client::SourceOffsets offsets = goal.offsets;
-  std::erase_if(offsets, [&](const auto& entry) {
-    const auto stored = target.offsets.find(entry.first);
-    return stored != target.offsets.end() && stored->second >= entry.second;
-  });
-  return offsets;
-}
-
-// The source keeps publishing behind its fence, and a gap keeps its numbers apart from the target's. It stays
-// below Unix time in milliseconds if it can, because a later `restore` continues from there.
-uint64_t ComputeSnapshotGap(uint64_t source_snapshot) {
-  const int64_t room = absl::ToUnixMillis(absl::Now()) - static_cast<int64_t>(source_snapshot);
-  return std::clamp<int64_t>(room / 2, kMinSnapshotGap, kMaxSnapshotGap);
-}
-
-// Makes the target publish a snapshot that can follow the source's snapshot `goal`. Its cutoff is taken after
-// `goal` was published, so it also has the writes without SOURCE that both clusters had acknowledged by then.
-class CatchUp {
- public:
-  // `client` has no retries. `target` is what an earlier object has read from the target, and is updated.
-  CatchUp(client::Client& client, std::chrono::milliseconds request_timeout, const PublishedState& goal,
-          PublishedState& target, SwitchClock::time_point deadline)
-      : goal_(goal), target_(target), deadline_(deadline), client_(client) {
-    // A failed target must not hold up the return of the readers to the source.
-    client_.SetRequestTimeout(std::min(request_timeout, std::max(GetRemainingTime(), kFirstPauseLimit / 2)));
-  }
-
-  // Returns what the target still lacks at the deadline, if anything.
-  std::optional<std::string> WaitForSnapshot() {
-    auto report_time = SwitchClock::now() + kWaitReportPeriod;
-    for (std::chrono::milliseconds delay = kCatchUpPollPeriod;;
-         delay = std::min(delay * 3 / 2, 20 * kCatchUpPollPeriod)) {
-      std::optional<std::string> problem;
-      try {
-        problem = RunStep();
-      } catch (const Error& error) {
-        if (error.GetCode() == ErrorCode::kInvalid) throw;
-        problem = error.what();
-      }
-      if (!problem || SwitchClock::now() + delay >= deadline_) return problem;
-      if (SwitchClock::now() >= report_time) {
-        fmt::print(stderr, "Waiting for the target: {}\n", *problem);
-        report_time += kWaitReportPeriod;
-      }
-      std::this_thread::sleep_for(delay);
-    }
-  }
-
- private:
-  std::chrono::milliseconds GetRemainingTime() const {
-    return std::chrono::ceil<std::chrono::milliseconds>(deadline_ - SwitchClock::now());
-  }
-
-  // Removes from lagging_offsets_ those that the target has stored, and describes the first one that it has
-  // not.
-  std::optional<std::string> PollStoredOffsets() {
-    for (size_t count = 0; count < kMaxPolledSourceCount && !lagging_offsets_.empty(); ++count) {
-      const auto& [name, offset] = *lagging_offsets_.begin();
-      if (const uint64_t stored_offset = client_.GetOffset(name); stored_offset < offset)
-        return fmt::format("the SOURCE {} has offset {}, expected at least {}", formats::QuoteText(name),
-                           stored_offset, offset);
-      lagging_offsets_.erase(lagging_offsets_.begin());
-    }
-    return std::nullopt;
-  }
-
-  void AdvanceTarget() {
-    const uint64_t gap = ComputeSnapshotGap(goal_.record.snapshot());
-    if (target_.record.snapshot() > goal_.record.snapshot() + gap / 2 && min_cutoff_time_ms_ == 0) return;
-    pb::AdminRequest request;
-    request.mutable_advance()->set_snapshot(goal_.record.snapshot() + gap);
-    request.mutable_advance()->set_cutoff_time_ms(min_cutoff_time_ms_);
-    client_.RunAdminAction(request);
-  }
-
-  std::optional<std::string> RunStep() {
-    if (!requested_snapshot_) {
-      if (auto problem = PollStoredOffsets()) return problem;
-      AdvanceTarget();
-      requested_snapshot_ = client_.RequestSnapshot(GetRemainingTime());
-    }
-    if (client_.GetRecord().snapshot() < *requested_snapshot_)
-      return fmt::format("snapshot {} is not published", *requested_snapshot_);
-    target_ = ReadPublishedState(client_, /*ignores_offsets=*/goal_.offsets.empty());
-    requested_snapshot_.reset();
-    lagging_offsets_ = ListLaggingOffsets(target_, goal_);
-    if (!lagging_offsets_.empty())
-      return fmt::format("{} SOURCE offsets are lower than the source's", lagging_offsets_.size());
-    if (target_.record.cutoff_time_ms() >= goal_.record.cutoff_time_ms()) return std::nullopt;
-    // This is the last resort, because the consumer of a replay sets the time itself.
-    min_cutoff_time_ms_ = goal_.record.cutoff_time_ms();
-    return fmt::format("the cutoff time is {}, expected at least {}", target_.record.cutoff_time_ms(),
-                       min_cutoff_time_ms_);
-  }
-
-  const PublishedState& goal_;
-  PublishedState& target_;
-  const SwitchClock::time_point deadline_;
-  client::Client& client_;
-  client::SourceOffsets lagging_offsets_ = ListLaggingOffsets(target_, goal_);
-  int64_t min_cutoff_time_ms_ = 0;
-  std::optional<uint64_t> requested_snapshot_;
-};
-
-// One of the two clusters.
-class SwitchSide {
- public:
-  SwitchSide(const client::ClientOptions& options, std::string owner)
-      : options_(options), owner_(std::move(owner)), client_(options) {
-    client_.CheckEndpoints();
-    RefreshStatus();
-  }
-
-  client::Client& GetClient() { return client_; }
-  const pb::ClusterStatus& GetStatus() const { return status_; }
-  // Returns the setting as of the last RefreshStatus.
-  pb::ReadSetting GetInitialReads() const { return GetReadSetting(status_); }
-
-  void RefreshStatus() {
-    status_ = client_.GetStatus();
-    status_time_ = SwitchClock::now();
-  }
-
-  void AcquireLock() { lock_.emplace(options_, owner_, status_.switch_lock(), status_time_); }
-
-  void SetReads(const pb::ReadSetting& setting) {
-    pb::AdminRequest request;
-    *request.mutable_reads() = setting;
-    request.set_switch_owner(owner_);
-    const bool is_change = FormatReadSetting(setting) != FormatReadSetting(GetInitialReads());
-    may_be_changed_ |= is_change;
-    client_.RunAdminAction(request);
-    may_be_changed_ = is_change;
-  }
-
-  // Returns a sentence about a failure, or an empty string.
-  std::string RestoreReads() {
-    try {
-      if (may_be_changed_) SetReads(GetInitialReads());
-      return "";
-    } catch (const Error& error) {
-      return fmt::format("\nThe reads of {} could not be set back to {}: {}", options_.endpoints.front(),
-                         FormatReadSetting(GetInitialReads()), error.what());
-    }
-  }
-
- private:
-  const client::ClientOptions& options_;
-  const std::string owner_;
-  client::Client client_;
-  pb::ClusterStatus status_;
-  SwitchClock::time_point status_time_;
-  std::optional<SwitchLock> lock_;
-  bool may_be_changed_ = false;
-};
+constexpr size_t kMaxProbedEndpointCount = 8;
+constexpr std::string_view kRecoveryAdvice =
+    "The clusters end it by themselves once the target reaches the source. Otherwise, run this command "
+    "again.";
 
 void RequirePublishedLoad(const pb::ClusterStatus& source, const pb::ClusterStatus& target) {
   const bool lacks_items =
@@ -222,98 +38,175 @@ void RequirePublishedLoad(const pb::ClusterStatus& source, const pb::ClusterStat
               target.snapshot().snapshot(), lacks_items ? "items" : "users");
 }
 
-// The readers of a source that is MOVED to a third cluster have seen snapshots that neither side knows.
-void RequireNoThirdCluster(const pb::ReadSetting& source_reads, const pb::ClusterStatus& target,
-                           const std::vector<std::string>& given_endpoints) {
-  const auto is_of_target = [&](const std::string& endpoint) {
-    return std::ranges::count(target.nodes(), endpoint, &pb::NodeStatus::endpoint) +
-               std::ranges::count(given_endpoints, endpoint) >
-           0;
-  };
-  if (source_reads.mode() != pb::ReadSetting::MOVED ||
-      std::ranges::any_of(source_reads.destinations(), is_of_target))
-    return;
-  throw Error(ErrorCode::kInvalid,
-              "the source is {}, which is not the target: pass that cluster as --from. If it is gone, run "
-              "`snapknn set --reads off` on the source first",
-              FormatReadSetting(source_reads));
+// Returns the contents of the authority's file, for the target's connections to the source.
+std::string ReadAuthority(const client::ClientOptions& options) {
+  if (options.tls_ca_file.empty()) return "";
+  std::string authority(formats::MappedFile(options.tls_ca_file).GetBytes());
+  if (authority.size() <= kMaxSwitchAuthorityBytes) return authority;
+  throw Error(
+      ErrorCode::kInvalid,
+      "--tls-ca-file has {} bytes, but the limit is {}: pass only the authorities of the two clusters",
+      authority.size(), kMaxSwitchAuthorityBytes);
 }
 
-// Returns MOVED with the advertised endpoints of the target's live nodes. Those among `given_endpoints` come
-// first.
-pb::ReadSetting CreateRedirection(const pb::ClusterStatus& target,
-                                  const std::vector<std::string>& given_endpoints) {
-  std::vector<std::string> endpoints;
-  for (const pb::NodeStatus& node : target.nodes()) {
-    if (node.state() == "live") endpoints.push_back(node.endpoint());
-  }
-  if (endpoints.empty()) endpoints = given_endpoints;
-  std::ranges::stable_partition(endpoints, [&](const std::string& endpoint) {
-    return std::ranges::count(given_endpoints, endpoint) > 0;
-  });
-  endpoints.resize(std::min<size_t>(endpoints.size(), kMaxReadDestinationCount));
-  return ParseReadSetting(fmt::format("MOVED {}", fmt::join(endpoints, ",")));
+// Throws Error(kInvalid) if another cluster or service listens on the read-only port of a destination.
+void CheckReadOnlyPorts(client::ClientOptions options, const std::vector<std::string>& destinations) {
+  options.endpoints.resize(1);
+  for (const std::string& destination : destinations)
+    options.endpoints.push_back(net::FormatAddress(net::GetReadOnlyAddress(net::ParseAddress(destination))));
+  client::Client(std::move(options)).CheckEndpoints();
 }
 
-// No reader is sent to the target before it is ON, and the source is never set ON after that has been tried.
+// The clusters store the state of the switch, and refuse every step that is unsafe or out of date. This class
+// must only send COMMIT after its PAUSE has succeeded, and ACTIVATE or CANCEL after the source has decided.
 class ReaderSwitch {
  public:
   explicit ReaderSwitch(const SwitchOptions& options) : options_(options) {}
 
   void MoveReaders() {
+    CheckClusters();
+    WaitForEarlierSwitch();
+    if (IsComplete())
+      return fmt::print("The source is already {}, and the target is ON.\n",
+                        FormatReadSetting(source_.GetReads()));
+    RequirePublishedLoad(source_.GetStatus(), target_.GetStatus());
+    RequireNoManualRedirection();
+    CheckReadOnlyPorts(options_.target, destinations_);
+    try {
+      BeginSwitch();
+      CommitAfterCatchUp();
+    } catch (const Error& error) {
+      throw Error(error.GetCode(), "{}{}", error.what(), AbortSwitch());
+    }
+    try {
+      target_.RunStep(pb::SwitchStep::ACTIVATE);
+      source_.RunStep(pb::SwitchStep::REDIRECT);
+    } catch (const Error& error) {
+      throw Error(error.GetCode(), "{}\nThe switch has committed. {}", error.what(), kRecoveryAdvice);
+    }
+    fmt::print("The target is ON, and the source is MOVED {}.\nReads were paused for {} ms.\n",
+               fmt::join(destinations_, ","), (SwitchClock::now() - pause_start_time_) / 1ms);
+  }
+
+ private:
+  void CheckClusters() const {
     if (source_.GetStatus().cluster_id() == target_.GetStatus().cluster_id())
       throw Error(ErrorCode::kInvalid, "--from and --to are both cluster {}",
                   source_.GetStatus().cluster_id());
     for (const auto& [flag, side] : {std::pair("--from", &source_), std::pair("--to", &target_)}) {
-      if (const uint32_t version = side->GetStatus().cluster_version(); version < kClusterVersion8) {
+      if (const uint32_t version = side->GetStatus().cluster_version(); version < kClusterVersion9) {
         throw Error(ErrorCode::kInvalid,
                     "the cluster of {} has version {}, but a switch needs {}: upgrade every node, and run "
                     "`snapknn upgrade finalize`",
-                    flag, version, kClusterVersion8);
+                    flag, version, kClusterVersion9);
       }
     }
-    if (!IsComplete()) AcquireLocks();
-    if (IsComplete())
-      return fmt::print("The source is already {}, and the target is ON.\n",
-                        FormatReadSetting(source_.GetInitialReads()));
-    const pb::ReadSetting redirection = CreateRedirection(target_.GetStatus(), options_.target.endpoints);
-    try {
-      PrepareTarget();
-    } catch (const Error& error) {
-      std::string notes = source_.RestoreReads();
-      notes += target_.RestoreReads();
-      if (source_.GetInitialReads().mode() == pb::ReadSetting::OFF && IsFenced(target_.GetInitialReads()))
-        notes += "\nNeither cluster serves reads. Run this command again, or with --from and --to swapped.";
-      throw Error(error.GetCode(), "{}{}", error.what(), notes);
-    }
-    try {
-      target_.SetReads({});
-      source_.SetReads(redirection);
-    } catch (const Error& error) {
-      throw Error(error.GetCode(), "{}\nThe source's reads may still be OFF. Run this command again.",
-                  error.what());
-    }
-    fmt::print("The target is ON, and the source is {}.\n", FormatReadSetting(redirection));
-    if (pause_start_time_)
-      fmt::print("Reads were paused for {} ms.\n",
-                 (SwitchClock::now() - *pause_start_time_) / std::chrono::milliseconds(1));
   }
 
- private:
+  // Ends a switch from `source` to `target` that `source` has decided, since they may not reach each other.
+  static void FinishDecidedSwitch(SwitchSide& source, SwitchSide& target) {
+    target.RefreshStatus();
+    source.RefreshStatus();  // A switch that the target has is at least as old on the source.
+    const pb::SwitchStatus& state = source.GetState();
+    pb::SwitchStep step;
+    step.set_switch_id(target.GetState().switch_id());
+    if (target.GetState().phase() == "RECEIVING" &&
+        target.GetState().peer_cluster_id() == source.GetStatus().cluster_id()) {
+      if (state.release_id() == step.switch_id()) {
+        source.RunStep(pb::SwitchStep::COMMIT, step);  // The status may precede the end of the commit.
+        target.RunStep(pb::SwitchStep::ACTIVATE, step);
+      } else if (state.switch_id() != step.switch_id()) {
+        source.RunStep(pb::SwitchStep::ABORT, step);
+        target.RunStep(pb::SwitchStep::CANCEL, step);
+      }
+    } else if (state.phase() == "COMMITTED" && state.peer_cluster_id() == target.GetStatus().cluster_id()) {
+      step.set_switch_id(state.switch_id());
+      source.RunStep(pb::SwitchStep::REDIRECT, step);
+    }
+  }
+
+  void WaitForEarlierSwitch() {
+    const auto deadline = SwitchClock::now() + 3 * kSwitchRenewalTimeout;
+    const std::array first_states{source_.GetState(), target_.GetState()};
+    while (source_.GetState().phase() != "IDLE" || target_.GetState().phase() != "IDLE") {
+      for (size_t index = 0; const SwitchSide* side : {&source_, &target_}) {
+        // The last renewal of a killed tool may still have been on its way.
+        const bool is_renewed = side->GetState().renewal_count() > first_states[index++].renewal_count() + 1;
+        if (side->GetState().phase() != "IDLE" && (is_renewed || SwitchClock::now() >= deadline)) {
+          throw Error(ErrorCode::kInvalid,
+                      "another switch is running between the cluster of {} and cluster {}",
+                      side->GetOptions().endpoints.front(), side->GetState().peer_cluster_id());
+        }
+      }
+      std::this_thread::sleep_for(50ms);
+      FinishDecidedSwitch(source_, target_);
+      FinishDecidedSwitch(target_, source_);
+    }
+  }
+
   bool IsComplete() const {
-    return source_.GetInitialReads().mode() == pb::ReadSetting::MOVED && !IsFenced(target_.GetInitialReads());
+    if (source_.GetReads().mode() != pb::ReadSetting::MOVED || IsFenced(target_.GetReads())) return false;
+    const std::string& release_id = source_.GetState().release_id();
+    return release_id.empty() ? target_.IsDestinationOf(source_.GetReads())
+                              : std::ranges::count(target_.GetState().received_release_ids(), release_id) > 0;
   }
 
-  // Of two switches in opposite directions, one gets both locks, because they take them in the same order.
-  void AcquireLocks() {
-    std::array sides{&source_, &target_};
-    std::ranges::sort(sides, {}, [](const SwitchSide* side) { return side->GetStatus().cluster_id(); });
-    for (SwitchSide* side : sides) side->AcquireLock();
-    for (SwitchSide* side : sides) side->RefreshStatus();
+  // Only the destinations tell where the readers of such a target are.
+  void RequireNoManualRedirection() const {
+    const pb::ReadSetting reads = target_.GetReads();
+    if (reads.mode() != pb::ReadSetting::MOVED || !target_.GetState().release_id().empty() ||
+        source_.IsDestinationOf(reads))
+      return;
+    throw Error(ErrorCode::kInvalid,
+                "the target is {}, which is not the source. If none of its readers remains, run `snapknn set "
+                "--reads off --force` on the target first",
+                FormatReadSetting(reads));
+  }
+
+  // Each of the two steps also waits for the leases of failed nodes, which would otherwise lengthen the
+  // pause.
+  void BeginSwitch() {
+    deadline_ =
+        SwitchClock::now() + std::min<std::chrono::milliseconds>(options_.timeout, std::chrono::years(1));
+    pb::SwitchStep preparation;
+    preparation.set_expected_change_count(target_.GetState().change_count());
+    preparation.set_keeps_reads(IsFenced(source_.GetReads()));
+    pb::SwitchSource& source = *preparation.mutable_source();
+    source.set_cluster_id(source_.GetStatus().cluster_id());
+    source.set_change_count(source_.GetState().change_count() + 1);
+    for (std::string& endpoint : source_.ListLiveEndpoints(kMaxProbedEndpointCount))
+      source.add_endpoints(std::move(endpoint));
+    source.set_tls_authority(ReadAuthority(options_.source));
+    *source.mutable_received_release_ids() = source_.GetState().received_release_ids();
+
+    pb::SwitchStep step;
+    step.set_expected_change_count(source_.GetState().change_count());
+    step.set_target_cluster_id(target_.GetStatus().cluster_id());
+    step.set_accepts_unsourced_writes(AcceptsUnsourcedWrites());
+    source_.StartRenewals();
+    source_.RunStep(pb::SwitchStep::BEGIN, step);
+    goal_ = ReadSource();
+    target_.StartRenewals();
+    target_.RunStep(pb::SwitchStep::PREPARE, preparation);
+  }
+
+  // Returns a sentence about a failure, or an empty string.
+  std::string AbortSwitch() {
+    try {
+      source_.RunStep(pb::SwitchStep::ABORT);
+      target_.RunStep(pb::SwitchStep::CANCEL);
+      return "";
+    } catch (const Error& error) {
+      return fmt::format("\nThe switch could not be aborted: {}\n{}", error.what(), kRecoveryAdvice);
+    }
+  }
+
+  bool AcceptsUnsourcedWrites() const {
+    return options_.accepts_unsourced_writes || options_.ignores_offsets;
   }
 
   PublishedState ReadSource() {
-    PublishedState state = ReadPublishedState(source_.GetClient(), options_.ignores_offsets);
+    PublishedState state = ReadPublishedState(source_.GetClient(), options_.ignores_offsets, deadline_);
     if (options_.ignores_offsets || !state.offsets.empty()) return state;
     throw Error(ErrorCode::kInvalid,
                 "snapshot {} of the source has no SOURCE offsets, so nothing shows that the target has its "
@@ -321,11 +214,16 @@ class ReaderSwitch {
                 state.record.snapshot());
   }
 
-  // Returns whether the source has published a later snapshot than `goal`, which that then replaces.
-  bool UpdateGoal(PublishedState& goal) {
-    if (source_.GetClient().GetRecord().snapshot() == goal.record.snapshot()) return false;
-    goal = ReadSource();
+  // Returns whether the source has published a later snapshot than goal_, which that then replaces.
+  bool UpdateGoal() {
+    if (source_.GetClient().GetRecord().snapshot() == goal_.record.snapshot()) return false;
+    goal_ = ReadSource();
     return true;
+  }
+
+  std::optional<std::string> CatchUpWithGoal(SwitchClock::time_point deadline) {
+    return CatchUpWithSource(polling_client_, options_.target.request_timeout, goal_, target_state_,
+                             deadline);
   }
 
   [[noreturn]] void FailWithTimeout(const std::string& problem) const {
@@ -333,56 +231,62 @@ class ReaderSwitch {
                 options_.timeout.count(), problem);
   }
 
-  // Returns once the source is fenced, and the target has a snapshot that can follow the source's last one.
-  void PrepareTarget() {
-    const auto deadline =
-        SwitchClock::now() + std::min<std::chrono::milliseconds>(options_.timeout, std::chrono::years(1));
-    const pb::ReadSetting off = ParseReadSetting("OFF");
-    RequireNoThirdCluster(source_.GetInitialReads(), target_.GetStatus(), options_.target.endpoints);
-    RequirePublishedLoad(source_.GetStatus(), target_.GetStatus());
-    // An interrupted run may have stored a fence that some nodes do not know yet, so each setting is set
-    // again. That also waits for the leases of failed nodes, which would otherwise lengthen the pause.
-    const bool is_source_fenced = IsFenced(source_.GetInitialReads());
-    source_.SetReads(source_.GetInitialReads());
-    PublishedState goal = ReadSource();
-    if (IsFenced(target_.GetInitialReads())) {
-      target_.SetReads(target_.GetInitialReads());
-    } else if (!is_source_fenced) {
-      target_.SetReads(off);
-    }
-    client::ClientOptions polling_options = options_.target;
-    polling_options.retry_timeout = {};
-    client::Client polling_client(polling_options);
-    PublishedState target;
-    const auto catch_up = [&](SwitchClock::time_point end_time) {
-      return CatchUp(polling_client, polling_options.request_timeout, goal, target, end_time)
-          .WaitForSnapshot();
-    };
-    std::chrono::milliseconds pause_limit = kFirstPauseLimit;
-    for (int attempt = 1;; ++attempt) {
-      if (attempt > kShortPauseCount) pause_limit *= 2;
-      for (int count = 1;; ++count) {
-        if (const auto problem = catch_up(deadline)) FailWithTimeout(*problem);
-        if (is_source_fenced) return;
-        if (count == kUnfencedCatchUpCount || SwitchClock::now() >= deadline || !UpdateGoal(goal)) break;
+  // Returns nothing once the switch has committed, or else why the source serves again.
+  std::optional<std::string> CommitDuringPause(uint32_t pause_number, std::chrono::milliseconds limit) {
+    pb::SwitchStep step;
+    step.set_pause_number(pause_number);
+    step.set_pause_limit_ms(limit.count());
+    pause_start_time_ = SwitchClock::now();
+    try {
+      source_.RunStep(pb::SwitchStep::PAUSE, step);
+      const auto deadline = SwitchClock::now() + limit;
+      if (auto problem = UpdateGoal() ? CatchUpWithGoal(deadline) : std::nullopt) {
+        source_.RunStep(pb::SwitchStep::RESUME, step);
+        return problem;
       }
-      pause_start_time_ = SwitchClock::now();
-      source_.SetReads(off);
-      if (!UpdateGoal(goal)) return;
-      const auto problem = catch_up(SwitchClock::now() + pause_limit);
-      if (!problem) return;
-      source_.SetReads({});
-      if (SwitchClock::now() >= deadline) FailWithTimeout(*problem);
-      fmt::print(stderr, "The source serves again after a pause of {} ms: {}\n",
-                 (SwitchClock::now() - *pause_start_time_) / std::chrono::milliseconds(1), *problem);
+      step.set_target_snapshot(target_state_.record.snapshot());
+      step.mutable_destinations()->Add(destinations_.begin(), destinations_.end());
+      step.set_accepts_unsourced_writes(AcceptsUnsourcedWrites());
+      source_.RunStep(pb::SwitchStep::COMMIT, step);
+      return std::nullopt;
+    } catch (const Error& error) {
+      if (error.GetCode() != ErrorCode::kGone) throw;
+      return error.what();
     }
   }
 
+  void CommitAfterCatchUp() {
+    std::chrono::milliseconds pause_limit = kFirstPauseLimit;
+    for (uint32_t pause_number = 1;; ++pause_number) {
+      if (pause_number > kShortPauseCount)
+        pause_limit = std::min<std::chrono::milliseconds>(2 * pause_limit, kMaxSwitchPauseLimit);
+      for (int count = 1;; ++count) {
+        if (const auto problem = CatchUpWithGoal(deadline_)) FailWithTimeout(*problem);
+        if (count == kUnfencedCatchUpCount || SwitchClock::now() >= deadline_ || !UpdateGoal()) break;
+      }
+      const std::optional<std::string> problem = CommitDuringPause(pause_number, pause_limit);
+      if (!problem) return;
+      if (SwitchClock::now() >= deadline_) FailWithTimeout(*problem);
+      fmt::print(stderr, "The source serves again after a pause of {} ms: {}\n",
+                 (SwitchClock::now() - pause_start_time_) / 1ms, *problem);
+    }
+  }
+
+  static client::ClientOptions DisableRetries(client::ClientOptions options) {
+    options.retry_timeout = {};
+    return options;
+  }
+
   const SwitchOptions& options_;
-  const std::string owner_ = client::CreateToken();
-  SwitchSide source_{options_.source, owner_};
-  SwitchSide target_{options_.target, owner_};
-  std::optional<SwitchClock::time_point> pause_start_time_;
+  const std::string switch_id_ = client::CreateToken();
+  SwitchSide source_{options_.source, switch_id_};
+  SwitchSide target_{options_.target, switch_id_};
+  const std::vector<std::string> destinations_ = target_.ListLiveEndpoints(kMaxReadDestinationCount);
+  client::Client polling_client_{DisableRetries(options_.target)};
+  PublishedState goal_;
+  PublishedState target_state_;
+  SwitchClock::time_point deadline_;
+  SwitchClock::time_point pause_start_time_;
 };
 
 }  // namespace

@@ -12,6 +12,7 @@ struct SwitchOptions {
   client::ClientOptions target;
   std::chrono::milliseconds timeout = std::chrono::minutes(2);  // For the target to catch up.
   bool ignores_offsets = false;
+  bool accepts_unsourced_writes = false;  // ignores_offsets implies it.
 };
 
 // Leaves the source MOVED and the target ON. It can be repeated after an interruption at any point. Reports

@@ -371,17 +371,25 @@ void Client::RunAdminAction(const pb::AdminRequest& request) {
     command.AddArguments("SET", "READS", pb::ReadSetting::Mode_Name(request.reads().mode()));
     if (!request.reads().destinations().empty())
       command.AddText(absl::StrJoin(request.reads().destinations(), ","));
-    if (!request.switch_owner().empty()) command.AddArguments("OWNER", request.switch_owner());
+    if (request.forces_reads()) command.AddArguments("FORCE");
   }
-  if (request.has_lock_switch())
-    command.AddArguments("LOCK-SWITCH", request.lock_switch().expected_owner(),
-                         request.lock_switch().owner());
+  if (request.has_switch_step()) {
+    std::string json;
+    SNAPKNN_CHECK(google::protobuf::util::MessageToJsonString(request.switch_step(), &json).ok());
+    command.AddArguments("SWITCH").AddText(std::move(json));
+  }
   if (request.has_advance()) {
     const pb::AdminRequest::Advance& advance = request.advance();
     command.AddArguments("ADVANCE", "POSITION", advance.position(), "SNAPSHOT", advance.snapshot(), "TIME",
                          advance.cutoff_time_ms());
   }
   channel_->RunCommand(command.GetArguments());
+}
+
+SwitchOutcome Client::GetSwitchOutcome(const pb::SwitchSource& source) {
+  Command command("KNN.SWITCH");
+  command.AddArguments(source.cluster_id(), source.switch_id(), source.change_count());
+  return ParseSwitchOutcome(channel_->RunCommand(command.GetArguments()).GetString());
 }
 
 ClientOptions RotateEndpoints(ClientOptions options, size_t index) {

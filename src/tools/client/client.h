@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/api.pb.h"
+#include "protocol/switch_outcome.h"
 #include "tools/client/client_options.h"
 
 namespace snapknn::client {
@@ -116,6 +117,8 @@ class Client {
   pb::ExportReply ExportShard(const pb::ExportRequest& request);
 
   void RunAdminAction(const pb::AdminRequest& request);
+  // The client must be one of the switch's source.
+  SwitchOutcome GetSwitchOutcome(const pb::SwitchSource& source);
 
  private:
   std::unique_ptr<ClientChannel> channel_;

@@ -15,7 +15,9 @@ struct ClientOptions {
   std::vector<std::string> endpoints;  // HOST:PORT of any nodes of one cluster. An IPv6 host is in brackets.
   std::string password;                // If it is empty, the client sends no AUTH.
   std::string tls_ca_file;             // This is the cluster's ca.pem. If it is empty, TLS is off.
+  std::string tls_authority;  // The contents of such a file. If it is not empty, it replaces the file.
   std::string model;  // If it is not empty, the cluster must have it, and writes and vector searches name it.
+  bool checks_cluster_id = true;  // The check needs a password on a secured cluster.
 
   // The limit on one attempt, after which the client fails over to the next endpoint.
   std::chrono::milliseconds request_timeout{30'000};

@@ -59,7 +59,7 @@ Task<> ClientConnection::OpenSession() {
   // These probes find a vanished machine before the request timeout.
   net::SetKeepAlive(streams_->socket, kKeepAliveTime);
   net::SetSilenceTimeout(streams_->socket, options_.silence_timeout);
-  if (!options_.tls_ca_file.empty()) co_await StartTls(host);
+  if (!options_.tls_ca_file.empty() || !options_.tls_authority.empty()) co_await StartTls(host);
   if (options_.password.empty()) co_return;
 
   const RespReply reply = co_await ExchangeCommand({"AUTH", options_.password});
@@ -70,6 +70,7 @@ Task<> ClientConnection::OpenSession() {
 }
 
 Task<> ClientConnection::CheckClusterId() {
+  if (!options_.checks_cluster_id) co_return;
   RespReply reply = co_await ExchangeCommand({"INFO"});
   reply.ThrowIfError();
   std::string cluster_id;
@@ -96,7 +97,9 @@ Task<RespReply> ClientConnection::ExchangeCommand(std::vector<std::string_view> 
 }
 
 Task<> ClientConnection::StartTls(const std::string& host) {
-  asio::ssl::context context = net::CreateClientTlsContext(options_.tls_ca_file);
+  asio::ssl::context context = options_.tls_authority.empty()
+                                   ? net::CreateClientTlsContext(options_.tls_ca_file)
+                                   : net::CreateClientTlsContextFromPem(options_.tls_authority);
   SSL* const session = streams_->tls.emplace(streams_->socket, context).native_handle();
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str()) != 1) {
     SNAPKNN_CHECK(SSL_set1_host(session, host.c_str()) == 1);

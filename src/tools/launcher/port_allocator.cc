@@ -42,15 +42,19 @@ std::vector<std::string> AllocateEndpoints(size_t count, const std::set<std::str
   if (pread(descriptor, &cursor, sizeof(cursor), 0) != sizeof(cursor)) cursor = std::random_device()();
 
   const std::vector<uint16_t> ports = ListCandidatePorts();
+  const auto is_available = [&](const net::Address& address) {
+    const std::string endpoint = net::FormatAddress(address);
+    return !reserved_endpoints.contains(endpoint) && IsEndpointFree(endpoint);
+  };
   std::vector<std::string> endpoints;
   for (size_t tried_count = 0; endpoints.size() < count; ++tried_count) {
     if (tried_count == ports.size()) {
       throw Error(ErrorCode::kBusy, "the cluster needs {} loopback ports, but only {} are free", count,
                   endpoints.size());
     }
-    std::string endpoint = net::FormatAddress({"127.0.0.1", ports[cursor++ % ports.size()]});
-    if (!reserved_endpoints.contains(endpoint) && IsEndpointFree(endpoint))
-      endpoints.push_back(std::move(endpoint));
+    const net::Address address{"127.0.0.1", ports[cursor++ % ports.size()]};
+    if (is_available(address) && is_available(net::GetReadOnlyAddress(address)))
+      endpoints.push_back(net::FormatAddress(address));
   }
   std::ignore = pwrite(descriptor, &cursor, sizeof(cursor), 0);
   return endpoints;
