@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "coordinator/log/load_runs.h"
 #include "coordinator/log/snapshot_history.h"
 #include "coordinator/membership/cluster_version.h"
 #include "coordinator/placement/placement.h"
@@ -480,12 +481,14 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
     co_await read_fence_.LockSwitch(request.lock_switch());
   } else if (request.has_switch_step()) {
     co_await switches_.RunStep(request.switch_step());
+  } else if (request.has_start_load()) {
+    co_await term_.CommitTransaction(
+        [&](Transaction& transaction) { StartLoadRun(state_, request.start_load(), transaction); });
   } else if (request.has_advance()) {
     co_await AdvanceCounters(request.advance());
   } else if (request.has_finalize_upgrade()) {
     co_await term_.CommitTransaction([&](Transaction& transaction) {
       FinalizeUpgrade(membership_, rpc_.GetVersionGate().GetSupportedVersions(), transaction.head);
-      capacity_.RequireHeadroomForVersion(transaction.head.format_version(), sequencer_.GetBacklog());
     });
   } else if (request.has_replan()) {
     replanner_.RequestPlan();

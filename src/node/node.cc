@@ -180,12 +180,7 @@ class ClusterNode : public Node {
   }
 
   Task<pb::ClusterStatus> GetCoordinatorStatus() override {
-    auto status = co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
-    // A coordinator of release 0.6 omits it.
-    if (status.shard_count() > 0 && status.shard_hash().empty())
-      status.set_shard_hash(std::string(GetShardHashName(ShardHash::kSplitMix64)));
-    if (status.cluster_version() < kClusterVersion8) status.set_reads("ON");
-    co_return status;
+    co_return co_await CallCoordinator<pb::ClusterStatus>(rpc::Method::kGetStatus, pb::Empty());
   }
 
   Task<pb::ClusterStatus> GetStatus() override {
@@ -275,8 +270,17 @@ class ClusterNode : public Node {
     pin.set_snapshot(request.snapshot());
     pin.set_lease(request.lease());
     co_await PinSnapshot(std::move(pin));
-    co_return co_await TranslateErrors(
+    // The tools of release 0.7 read the labels without saying so.
+    const bool reads_labels =
+        request.with_labels() || rpc_.GetVersionGate().GetActiveVersion() < kClusterVersion9;
+    pb::ExportReply page = co_await TranslateErrors(
         disk_tester_.RunUnlessDiskHangs(exporter_.ExportShard(std::move(request)), failure_timeout_));
+    if (!reads_labels && !(page.item_labels().empty() && page.user_filters().empty())) {
+      throw Error(ErrorCode::kInvalid,
+                  "the rows have labels or filters, which a caller without WITHLABELS may drop: use snapknn "
+                  "0.8.0 or later, or add WITHLABELS and read item_labels and user_filters");
+    }
+    co_return page;
   }
 
   Task<> RunAdminAction(pb::AdminRequest request, RequestOrigin origin) override {

@@ -374,6 +374,7 @@ std::span<const RespConnection::Command> RespConnection::GetCommands() {
       {"COMMAND", Role::kRead, &Self::RunCommandList},
       {"READONLY", Role::kRead, &Self::RunReadOnly},
       {"KNN.SWITCH", Role::kNone, &Self::RunSwitchOutcome},
+      {"KNN.LOAD", Role::kWrite, &Self::RunLoad},
   });
   return kCommands;
 }

@@ -168,8 +168,10 @@ class RespConnection : public net::Connection {
   void RunUser(Arguments arguments);
   void RunExport(Arguments arguments);
   void ExportOffsets(const pb::PinRequest& pin, uint64_t number);
+  void RunLoad(Arguments arguments);
   void RunAdmin(Arguments arguments);
   void RunSwitchOutcome(Arguments arguments);
+  void RunAction(pb::AdminRequest request);
 
   // In cluster_commands.cc.
   // Returns whether the endpoints that the client is sent to must be read-only ones.
