@@ -164,9 +164,9 @@ void RunNode(const NodeFlags& flags) {
     step_trace =
         std::make_unique<StepTraceFile>(flags.step_trace_file, [&] { return transport.GetSentByteCount(); });
   client::SwitchProber switch_prober(runtime);
-  const std::unique_ptr<node::Node> node = node::StartNode(
-      options, {runtime, transport, file_system, metadata.GetStore(), &row_cache, step_trace.get(),
-                std::bind_front(&client::SwitchProber::ProbeSource, &switch_prober)});
+  const std::unique_ptr<node::Node> node =
+      node::StartNode(options, {runtime, transport, file_system, metadata.GetStore(), &row_cache,
+                                step_trace.get(), switch_prober.CreateProbe()});
 
   server::FrontEnd front_end{runtime,
                              *node,

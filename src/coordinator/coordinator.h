@@ -24,7 +24,7 @@ struct CoordinatorDependencies {
   ClusterConfig config;
   Tuning tuning;
   segments::RevisionFile& revision_file;
-  SwitchProbe switch_probe;  // It may be empty.
+  SwitchProbe switch_probe;
 };
 
 // Methods run on the event loop. Callers keep a shared_ptr for the duration of a call.

@@ -233,7 +233,7 @@ class ClusterNode : public Node {
     const rpc::Topology* topology = engine_.GetTopology().get();
     if (topology == nullptr) return {};
     const uint64_t user_id = request.user_ids[0];
-    if (request.mode == LookupRequest::Mode::kLatest && IsCutOff()) {
+    if (IsCutOff() && (request.mode == LookupRequest::Mode::kLatest || !lookups_.IsSnapshotKnown(request))) {
       const std::string_view backup = FindFallbackRedirect(*topology, options_.endpoint, user_id);
       if (!backup.empty()) return backup;
     } else if (IsFenced(GetReadSetting())) {

@@ -64,6 +64,11 @@ def test_a_primary_that_is_cut_off_names_its_backups(start_cluster):
             assert str(reply).startswith("TRYAGAIN")
         else:
             assert str(reply).removeprefix("MOVED ") == f"{slot} {slot_owners[slot]}"
+    # The node still answers from the snapshot that it has.
+    user_id = next(user_id for user_id in USER_IDS if table.get_owners(user_id)[0] == endpoint)
+    value, redirection = client.execute_pipeline([["GET", f"{{{user_id}}}:min={bound}"] for bound in (1, 2)])
+    assert decode_value(value) == compute_value(1, user_id, K)
+    assert str(redirection).endswith(f" {table.get_owners(user_id)[1]}")
 
 
 def test_get_answers_on_both_copies_and_redirects_elsewhere(crc16_cluster):
@@ -165,8 +170,12 @@ def check_cluster_views(client, endpoints):
         for first, last in zip(shard["slots"][::2], shard["slots"][1::2], strict=True):
             shard_owners |= dict.fromkeys(range(first, last + 1), endpoint)
     with connect_redis(client.endpoint) as stock_client:
-        for endpoint, node in stock_client.execute_command("CLUSTER NODES").items():
-            assert node["node_id"].encode() == node_ids[endpoint]
+        nodes = stock_client.execute_command("CLUSTER NODES")
+        assert set(nodes) == {*endpoints, client.endpoint}
+        for endpoint, node in nodes.items():
+            assert (
+                node["node_id"].encode() == node_ids[endpoint] if endpoint in endpoints else not node["slots"]
+            )
             assert node["flags"] == ("myself,master" if endpoint == client.endpoint else "master")
             for bounds in node["slots"]:
                 node_owners |= dict.fromkeys(range(int(bounds[0]), int(bounds[-1]) + 1), endpoint)
@@ -178,6 +187,13 @@ def check_cluster_views(client, endpoints):
 
 def test_cluster_views_agree(crc16_cluster):
     check_cluster_views(crc16_cluster.connect(1), crc16_cluster.endpoints)
+
+
+def test_only_a_cluster_that_never_redirects_is_standalone(crc16_cluster, splitmix64_cluster):
+    for cluster, mode in ((crc16_cluster, b"cluster"), (splitmix64_cluster, b"standalone")):
+        client = cluster.connect()
+        assert b"redis_mode:" + mode in client.execute("INFO", "replication").split()
+        assert parse_record(client.execute("HELLO", 2))["mode"] == mode
 
 
 def test_moved_cluster_names_its_destinations(start_cluster):

@@ -155,7 +155,15 @@ TEST_P(ReadFenceTest, RedirectsWhileNoCoordinatorAnswersAndAfterARestart) {
   EXPECT_LT(MeasureTimeUntil(is_redirected) / 1.0s, 20);
 }
 
-TEST_P(ReadFenceTest, RefusesTheSettingsOfAFormerLockOwner) {
+INSTANTIATE_TEST_SUITE_P(Seeds, ReadFenceTest, testing::Range(0, 6));
+
+// The `switch` of release 0.7 works until the finalization.
+class UnfinalizedFenceTest : public ReadFenceTest {
+ protected:
+  UnfinalizedFenceTest() { scenario_.starts_with_previous_release = true; }
+};
+
+TEST_P(UnfinalizedFenceTest, RefusesTheSettingsOfAFormerLockOwner) {
   EXPECT_EQ(LockSwitch("", "first"), "OK");
   EXPECT_THAT(LockSwitch("", "second"), StartsWith("INVALID"));
   EXPECT_EQ(SetReads(0, "OFF", "first"), "OK");
@@ -167,7 +175,37 @@ TEST_P(ReadFenceTest, RefusesTheSettingsOfAFormerLockOwner) {
   EXPECT_EQ(SendLookup(1), kRedirection);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ReadFenceTest, testing::Range(0, 6));
+TEST_P(UnfinalizedFenceTest, ReportsAnAbandonedFence) {
+  ASSERT_EQ(LockSwitch("", "first"), "OK");
+  ASSERT_EQ(SetReads(0, "OFF", "first"), "OK");
+  AdvanceTime(11s);
+  EXPECT_THAT(GetStatus(0).GetValue().problems(), testing::Contains(HasSubstr("was interrupted")));
+}
+
+TEST_P(UnfinalizedFenceTest, KeepsTheReadersMovedAfterTheFinalization) {
+  ASSERT_EQ(LockSwitch("", "first"), "OK");
+  ASSERT_EQ(SetReads(0, kMoved, "first"), "OK");
+  ASSERT_EQ(LockSwitch("first", ""), "OK");
+  pb::AdminRequest request = CreateRequest("ON");
+  request.set_forces_reads(true);
+  for (size_t machine = 0; machine < kNodeCount; ++machine) {
+    cluster_->KillProcess(machine);
+    cluster_->GetReleases().InstallRelease(machine, GetCurrentRelease());
+    cluster_->StartProcess(machine);
+    AdvanceTime(10s);
+    EXPECT_THAT(DescribeResult(RunCall(StartAction(machine, request))), HasSubstr("upgrade finalize"));
+  }
+  pb::AdminRequest finalization;
+  finalization.set_finalize_upgrade(true);
+  ASSERT_TRUE(RunCall(StartAction(0, finalization)).IsOk());
+  AdvanceTime(1s);
+  EXPECT_THAT(LockSwitch("", "second"), HasSubstr("release 0.8"));
+  EXPECT_THAT(SetReads(0, "ON"), StartsWith("INVALID"));
+  EXPECT_EQ(DescribeResult(RunCall(StartAction(0, request))), "OK");
+  EXPECT_EQ(SendLookup(1), "OK");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnfinalizedFenceTest, testing::Range(0, 6));
 
 }  // namespace
 }  // namespace snapknn::node::read_fence_test

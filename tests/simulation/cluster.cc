@@ -73,9 +73,13 @@ void Cluster::StartProcess(size_t machine) {
     return switch_probe_(process, std::move(source));
   };
   try {
-    incarnation.node =
-        node::StartNode(options, {*incarnation.process, *incarnation.transport, GetDisk(machine),
-                                  *incarnation.metadata, incarnation.row_cache.get(), nullptr, probe_source});
+    incarnation.node = node::StartNode(options, {*incarnation.process,
+                                                 *incarnation.transport,
+                                                 GetDisk(machine),
+                                                 *incarnation.metadata,
+                                                 incarnation.row_cache.get(),
+                                                 nullptr,
+                                                 {probe_source}});
     incarnation.process->ResumeProcess();
   } catch (const Error& error) {
     HandleFatalError(machine, error);

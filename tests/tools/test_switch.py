@@ -295,7 +295,9 @@ def test_secured_clusters_may_differ_in_authority_and_password(start_cluster, tm
         },
     }
     for action in ("BEGIN", "PREPARE", "PAUSE", "COMMIT"):
-        client, status = (target_client, target_status) if action == "PREPARE" else (source_client, source_status)
+        client, status = (
+            (target_client, target_status) if action == "PREPARE" else (source_client, source_status)
+        )
         fields = {"action": action, "expected_change_count": status["switch_state"]["change_count"]}
         client.execute("KNN.ADMIN", "SWITCH", json.dumps(step | fields))
     wait_until(lambda: target_client.get_status()["reads"] == "ON", "the target has learned of the commit")
@@ -359,15 +361,11 @@ def interrupt_every_step(sides, pattern):
     return step_index // 2
 
 
-@pytest.mark.parametrize(
-    ("action", "target_reads"), [("PAUSE", "MOVED"), ("ACTIVATE", "ON")]
-)
+@pytest.mark.parametrize(("action", "target_reads"), [("PAUSE", "MOVED"), ("ACTIVATE", "ON")])
 def test_a_killed_switch_can_be_repeated(sides, action, target_reads):
     old, new, readers = sides
     complete_switch(old, new, readers)
-    assert run_switch_with_fault(new, old, create_step_pattern(action), 0, subprocess.Popen.kill)[
-        0
-    ]
+    assert run_switch_with_fault(new, old, create_step_pattern(action), 0, subprocess.Popen.kill)[0]
     assert (new.get_reads(), old.get_reads()) == ("OFF", target_reads)
     complete_switch(new, old, readers)
 

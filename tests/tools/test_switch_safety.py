@@ -7,6 +7,7 @@ import pytest
 import redis
 
 import snapknn
+from tests.support.client import wait_until
 from tests.support.cluster import run_snapknn
 
 USER_IDS = range(20)
@@ -118,3 +119,26 @@ def test_a_redirected_cluster_client_cannot_write_to_the_target(start_loaded_clu
                 client.execute_command("KNN.WRITE", "FORMAT", "TEXT", "EXPIRE", 1, target_nodes=node)
     assert target.connect().get_status()["last_position"] == position
     client.close()
+
+
+def test_the_destinations_follow_the_live_nodes_of_the_target(start_loaded_cluster):
+    source, target = start_loaded_cluster(), start_loaded_cluster(node_count=4)
+    run_switch(source, target)
+    lost_node = target.list_processes("node")[0]
+    target.kill([lost_node])
+    wait_until(
+        lambda: set(source.connect().get_status()["read_destinations"]) == set(target.endpoints[1:]),
+        "the lost node is no destination",
+    )
+    target.start()
+    wait_until(
+        lambda: lost_node.endpoint in source.connect().get_status()["read_destinations"],
+        "the restarted node is a destination",
+    )
+
+
+def test_a_search_for_the_model_of_the_target_is_redirected(start_loaded_cluster):
+    source, target = start_loaded_cluster(), start_loaded_cluster()
+    run_switch(source, target)
+    with pytest.raises(redis.ResponseError, match=r"0 127\.0\.0\.1:\d+$"):
+        source.connect().execute("KNN.SEARCH", "FORMAT", "TEXT", "MODEL", "v2", "VECTOR", "1,2,3")

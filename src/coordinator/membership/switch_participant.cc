@@ -54,6 +54,12 @@ Task<> SwitchParticipant::CommitStep(pb::SwitchStep step) {
 }
 
 void SwitchParticipant::StartMonitor() {
+  if (destinations_.HasTarget() && !std::exchange(is_updating_destinations_, true)) {
+    hooks_.spawn_work([this]() -> Task<> {
+      co_await destinations_.RunUpdates();
+      is_updating_destinations_ = false;
+    });
+  }
   if (GetSwitch().phase() == pb::SwitchState::IDLE || std::exchange(is_monitoring_, true)) return;
   hooks_.spawn_work([this] { return MonitorSwitch(); });
 }
@@ -89,13 +95,12 @@ Task<std::optional<pb::SwitchStep>> SwitchParticipant::FindDueStep() {
     co_return step;
   }
   // A tool that still renews may have lost its connections to the source.
-  if (!hooks_.probe_source || now < std::max(phase_time_, probe_time_) + kSourceProbePeriod)
+  if (!hooks_.probe.get_outcome || now < std::max(phase_time_, probe_time_) + kSourceProbePeriod)
     co_return std::nullopt;
   pb::SwitchSource source = GetSwitch().source();
-  // A node that is cut off keeps reporting RUNNING, so each probe starts with another one.
-  if (auto& endpoints = *source.mutable_endpoints(); !endpoints.empty())
-    std::ranges::rotate(endpoints, endpoints.begin() + static_cast<int>(probe_count_++ % endpoints.size()));
-  Result<SwitchOutcome> outcome = co_await CatchError(hooks_.probe_source(std::move(source)));
+  const std::vector<std::string> endpoints = RotateEndpoints(source.endpoints(), probe_count_++);
+  source.mutable_endpoints()->Assign(endpoints.begin(), endpoints.end());
+  Result<SwitchOutcome> outcome = co_await CatchError(hooks_.probe.get_outcome(std::move(source)));
   probe_time_ = term_.GetTime();
   probe_error_ = outcome.IsOk() ? "" : outcome.GetError().what();
   if (!outcome.IsOk() || outcome.GetValue() == SwitchOutcome::kRunning) co_return std::nullopt;

@@ -2,15 +2,14 @@
 // availability: switch_state.h has the rules that make a switch safe.
 #pragma once
 
-#include "coordinator/membership/read_fence.h"
-#include "protocol/switch_outcome.h"
+#include "coordinator/membership/destination_updater.h"
 
 namespace snapknn::coordinator {
 
 class SwitchParticipant {
  public:
   struct Hooks {
-    SwitchProbe probe_source;                                 // It may be empty.
+    SwitchProbe probe;
     std::function<bool()> can_serve_calls;                    // While it is false, no tool can renew.
     std::function<void(std::function<Task<>()>)> spawn_work;  // It keeps this object alive.
   };
@@ -20,7 +19,7 @@ class SwitchParticipant {
 
   // Returns once no node can answer a default lookup under an earlier setting.
   Task<> RunStep(pb::SwitchStep step);
-  // Takes over the switch of an earlier term, if there is one.
+  // Starts the work that the stored state needs, unless it is running.
   void StartMonitor();
   void DescribeSwitch(pb::ClusterStatus& status) const;
 
@@ -37,8 +36,10 @@ class SwitchParticipant {
   const ClusterState& state_;
   ReadFence& fence_;
   const Hooks hooks_;
+  DestinationUpdater destinations_{term_, state_, fence_, hooks_.probe};
 
   bool is_monitoring_ = false;
+  bool is_updating_destinations_ = false;
   size_t running_step_count_ = 0;
   uint64_t renewal_count_ = 0;
   Duration renewal_time_ = term_.GetTime();  // Of the tool's last step.

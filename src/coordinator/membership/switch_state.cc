@@ -142,6 +142,7 @@ void CommitSwitch(const pb::SwitchStep& step, pb::Head& head) {
   running.set_phase(SwitchState::COMMITTED);
   head.mutable_switch_state()->set_release_cluster_id(running.peer_cluster_id());
   head.mutable_switch_state()->clear_received_release_ids();
+  head.mutable_switch_state()->mutable_followed_target()->set_tls_authority(step.target_tls_authority());
   head.mutable_reads()->clear_switch_id();
   head.mutable_reads()->set_release_id(step.switch_id());
   CountChange(head);
@@ -181,6 +182,7 @@ void ForgetRelease(pb::Head& head) {
   if (head.reads().release_id().empty()) return;
   head.mutable_reads()->clear_release_id();
   head.mutable_switch_state()->clear_release_cluster_id();
+  head.mutable_switch_state()->clear_followed_target();
   CountChange(head);
 }
 
@@ -256,7 +258,26 @@ void ApplyReadSetting(const pb::ReadSetting& setting, bool is_forced, pb::Head& 
         DescribeRelease(head));
   }
   EndSwitch(head);
+  if (head.has_switch_state()) head.mutable_switch_state()->clear_followed_target();
   StoreReadMode(setting, head);
+}
+
+bool CanUpdateDestinations(const pb::Head& head) {
+  return head.switch_state().has_followed_target() && HasPhase(head, SwitchState::IDLE);
+}
+
+void ApplyTargetNodes(const pb::RoutingTable& nodes, pb::Head& head) {
+  if (!CanUpdateDestinations(head) || nodes.epoch() <= head.switch_state().followed_target().epoch()) return;
+  head.mutable_switch_state()->mutable_followed_target()->set_epoch(nodes.epoch());
+  std::vector<std::string> endpoints(head.reads().destinations().begin(), head.reads().destinations().end());
+  std::erase_if(endpoints, [&](const std::string& endpoint) {
+    return std::ranges::count(nodes.endpoints(), endpoint) == 0;
+  });
+  for (const std::string& endpoint : nodes.endpoints()) {
+    if (endpoints.size() < kMaxReadDestinationCount && std::ranges::count(endpoints, endpoint) == 0)
+      endpoints.push_back(endpoint);
+  }
+  StoreReadMode(ParseReadSetting(fmt::format("MOVED {}", fmt::join(endpoints, ","))), head);
 }
 
 }  // namespace snapknn::coordinator

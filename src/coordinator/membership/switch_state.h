@@ -20,6 +20,11 @@ void ApplySwitchStep(const pb::SwitchStep& step, pb::Head& head);
 // the readers.
 void ApplyReadSetting(const pb::ReadSetting& setting, bool is_forced, pb::Head& head);
 
+// Returns whether the cluster redirects to the target of its last switch, and takes part in no other.
+bool CanUpdateDestinations(const pb::Head& head);
+// Makes the destinations the endpoints of `nodes`, unless they are from a later epoch already.
+void ApplyTargetNodes(const pb::RoutingTable& nodes, pb::Head& head);
+
 // Stores the mode and the destinations of `setting`, and checks nothing.
 void StoreReadMode(const pb::ReadSetting& setting, pb::Head& head);
 

@@ -19,6 +19,8 @@ class LookupService {
   bool StartLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
   // Returns whether default lookups are expected to fail, because the newest snapshot is unknown.
   bool IsCutOff() const { return confirmer_.IsCutOff(); }
+  // Returns whether the node knows of a snapshot at least as new as request.snapshot.
+  bool IsSnapshotKnown(const LookupRequest& request) const;
 
  private:
   struct WaitingLookup {
@@ -33,8 +35,6 @@ class LookupService {
   };
 
   std::optional<Error> ValidateRequest(const LookupRequest& request) const;
-  // Returns whether the node knows of a snapshot at least as new as request.snapshot.
-  bool IsSnapshotKnown(const LookupRequest& request) const;
   bool StartSmallLookup(const LookupRequest& request, Callback<LookupReply>&& callback);
   void ReleaseLookups(WaitQueue& queue);
   void ResumeLookup(const LookupRequest& request, bool is_refreshed, Callback<LookupReply>&& callback);

@@ -87,9 +87,14 @@ void RespConnection::RunCluster(Arguments arguments) {
   }
   const auto reply_with_view = [&](auto write, auto... parameters) {
     RequireArgumentCount("CLUSTER " + name, arguments.subspan(1), 0, 0);
-    ClusterView view = is_moved ? ClusterView(service.GetReadSetting())
-                                : ClusterView(service.GetRoutingTable(), service.IsCutOff());
+    const pb::RoutingTable table = service.GetRoutingTable();
+    ClusterView view =
+        is_moved ? ClusterView(service.GetReadSetting()) : ClusterView(table, service.IsCutOff());
     if (NeedsReadOnlyEndpoints(is_moved)) view.UseReadOnlyPorts();
+    if (IsKeyword(name, "NODES") && !table.own_endpoint().empty()) {
+      const net::Address address = net::ParseAddress(table.own_endpoint());
+      view.AddSelf(port_ == Port::kReadOnly ? net::GetReadOnlyAddress(address) : address);
+    }
     Reply([&](RespWriter& writer) { (view.*write)(writer, parameters...); });
   };
   if (IsKeyword(name, "SLOTS")) return reply_with_view(&ClusterView::WriteSlots);

@@ -47,6 +47,13 @@ void ClusterView::UseReadOnlyPorts() {
   for (Node& node : nodes_) node.address = net::GetReadOnlyAddress(node.address);
 }
 
+void ClusterView::AddSelf(const net::Address& address) {
+  const auto node = std::ranges::find_if(nodes_, [&](const Node& entry) {
+    return entry.address.host == address.host && entry.address.port == address.port;
+  });
+  (node == nodes_.end() ? nodes_.emplace_back(Node{address}) : *node).is_self = true;
+}
+
 void ClusterView::AssignSlots(uint32_t last, size_t node_index) {
   if (!ranges_.empty() && ranges_.back().node_index == node_index) {
     ranges_.back().last = last;

@@ -19,6 +19,8 @@ class ClusterView {
   explicit ClusterView(const pb::ReadSetting& setting);
 
   void UseReadOnlyPorts();
+  // Lists the answering node without slots, unless it is listed. Lettuce rejects CLUSTER NODES without it.
+  void AddSelf(const net::Address& address);
 
   void WriteSlots(RespWriter& writer) const;
   void WriteShards(RespWriter& writer, bool uses_tls) const;

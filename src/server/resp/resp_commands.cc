@@ -43,6 +43,20 @@ void WriteStoredUser(RespWriter& writer, pb::InspectReply& reply) {
   writer.WriteRecord(reply, {"vector", "shard", "list_length", "ball_score", "snapshot", "filter"});
 }
 
+pb::RoutingTable RequireRoutingTable(const node::Service& service) {
+  pb::RoutingTable table = service.GetRoutingTable();
+  if (table.endpoints().empty())
+    throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
+  return table;
+}
+
+// Writes two elements: the epoch and the endpoints.
+void WriteLiveNodes(RespWriter& writer, const pb::RoutingTable& table) {
+  writer.WriteInteger(static_cast<int64_t>(table.epoch()));
+  writer.BeginArray(table.endpoints_size());
+  for (const std::string& endpoint : table.endpoints()) writer.WriteBulk(endpoint);
+}
+
 std::string EncodeOffsets(const std::vector<node::SourceOffset>& offsets) {
   std::string bytes;
   RespWriter writer(bytes, /*is_resp3=*/false);
@@ -266,14 +280,10 @@ void RespConnection::RunStatus(Arguments arguments) {
 
 void RespConnection::RunNodes(Arguments arguments) {
   const bool with_hash = !arguments.empty() && IsKeyword(arguments[0], "WITHHASH");
-  const pb::RoutingTable table = front_end_.service.GetRoutingTable();
-  if (table.endpoints().empty())
-    throw Error(ErrorCode::kTryAgain, "this node has not joined the cluster yet");
+  const pb::RoutingTable table = RequireRoutingTable(front_end_.service);
   Reply([&](RespWriter& writer) {
     writer.BeginArray(3 + with_hash);
-    writer.WriteInteger(static_cast<int64_t>(table.epoch()));
-    writer.BeginArray(table.endpoints_size());
-    for (const std::string& endpoint : table.endpoints()) writer.WriteBulk(endpoint);
+    WriteLiveNodes(writer, table);
     writer.BeginArray(table.shards_size());
     for (const pb::RoutingTable::Shard& shard : table.shards()) {
       writer.BeginArray(shard.endpoint_indices_size());
@@ -308,15 +318,26 @@ void RespConnection::RunAction(pb::AdminRequest request) {
   RunExclusively(run_action, [](RespWriter& writer, bool) { writer.WriteStatus("OK"); });
 }
 
-// The target of a switch has no password of its source. The reply comes from this node's memory, and tells
-// nothing to a caller who lacks the random IDs.
-void RespConnection::RunSwitchOutcome(Arguments arguments) {
-  RequireArgumentCount("KNN.SWITCH", arguments, 3, 3);
-  pb::SwitchSource source;
-  source.set_cluster_id(std::move(arguments[0]));
-  source.set_switch_id(std::move(arguments[1]));
-  source.set_change_count(ParseNumber("the change count", arguments[2]));
+// The clusters of a switch have no passwords of each other. The replies come from this node's memory, and
+// tell nothing to a caller who lacks the cluster's random ID.
+void RespConnection::RunSwitchQuery(Arguments arguments) {
   const node::Service& service = front_end_.service;
+  if (arguments.size() == 2 && IsKeyword(arguments[0], "NODES")) {
+    RequireClusterId(arguments[1], service.GetClusterId());
+    const pb::RoutingTable table = RequireRoutingTable(service);
+    return Reply([&](RespWriter& writer) {
+      writer.BeginArray(2);
+      WriteLiveNodes(writer, table);
+    });
+  }
+  if (arguments.size() != 4 || !IsKeyword(arguments[0], "OUTCOME")) {
+    throw Error(ErrorCode::kInvalid,
+                "KNN.SWITCH needs NODES cluster_id, or OUTCOME cluster_id switch_id change_count");
+  }
+  pb::SwitchSource source;
+  source.set_cluster_id(std::move(arguments[1]));
+  source.set_switch_id(std::move(arguments[2]));
+  source.set_change_count(ParseNumber("change_count", arguments[3]));
   const SwitchOutcome outcome = GetSwitchOutcome(source, service.GetClusterId(), service.GetReadSetting());
   Reply([&](RespWriter& writer) { writer.WriteBulk(GetSwitchOutcomeName(outcome)); });
 }

@@ -22,6 +22,12 @@ constexpr RespParser::Limits kAnonymousLimits{16, 16 << 10};
 
 bool EndsTransaction(std::string_view name) { return IsKeyword(name, "EXEC") || IsKeyword(name, "DISCARD"); }
 
+// Some clients follow MOVED only in the mode "cluster", and read the mode again every minute. So a node that
+// has yet to learn its shard hash reports the mode of the default one.
+const char* GetRedisMode(const node::Service& service) {
+  return service.GetShardHash() == ShardHash::kSplitMix64 ? "standalone" : "cluster";
+}
+
 }  // namespace
 
 void RespConnection::RequireArgumentCount(std::string_view command, Arguments arguments, size_t minimum,
@@ -373,7 +379,7 @@ std::span<const RespConnection::Command> RespConnection::GetCommands() {
       {"CLUSTER", Role::kRead, &Self::RunCluster},
       {"COMMAND", Role::kRead, &Self::RunCommandList},
       {"READONLY", Role::kRead, &Self::RunReadOnly},
-      {"KNN.SWITCH", Role::kNone, &Self::RunSwitchOutcome},
+      {"KNN.SWITCH", Role::kNone, &Self::RunSwitchQuery},
       {"KNN.LOAD", Role::kWrite, &Self::RunLoad},
   });
   return kCommands;
@@ -455,9 +461,10 @@ void RespConnection::RunSelect(Arguments arguments) {
 void RespConnection::RunInfo(Arguments) {
   const ClusterConfig& config = front_end_.service.GetConfig();
   std::string text = fmt::format(
-      "# Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nserver_name:snapknn\r\nloading:0\r\n"
+      "# Server\r\nredis_version:7.0.0\r\nredis_mode:{}\r\nserver_name:snapknn\r\nloading:0\r\n"
       "role:master\r\nconnected_clients:{}\r\ndimension:{}\r\nk:{}\r\nmetric:{}\r\n",
-      front_end_.connection_count, config.space.dimension, config.k, GetMetricName(config.space.metric));
+      GetRedisMode(front_end_.service), front_end_.connection_count, config.space.dimension, config.k,
+      GetMetricName(config.space.metric));
   if (!config.model.empty()) text += fmt::format("model:{}\r\n", config.model);
   if (const uint64_t cluster_id = front_end_.service.GetClusterId(); cluster_id != 0)
     text += fmt::format("cluster_id:{:016x}\r\n", cluster_id);
@@ -500,22 +507,21 @@ void RespConnection::RunHello(Arguments arguments) {
   }
   if (role == Role::kNone) return ReplyError("NOAUTH HELLO needs AUTH username password");
   // Earlier replies keep the earlier version.
-  StartInOrder(Kind::kExclusive,
-               [this, role, is_resp3 = arguments.empty() ? is_resp3_ : arguments[0] == "3"] {
-                 SetRole(role);
-                 is_resp3_ = is_resp3;
-                 Reply([&](RespWriter& writer) {
-                   writer.BeginMap(7);
-                   for (const char* text : {"server", "snapknn", "version", "7.0.0", "proto"})
-                     writer.WriteBulk(text);
-                   writer.WriteInteger(is_resp3 ? 3 : 2);
-                   writer.WriteBulk("id");
-                   writer.WriteInteger(0);
-                   for (const char* text : {"mode", "standalone", "role", "master", "modules"})
-                     writer.WriteBulk(text);
-                   writer.BeginArray(0);
-                 });
-               });
+  StartInOrder(
+      Kind::kExclusive, [this, role, is_resp3 = arguments.empty() ? is_resp3_ : arguments[0] == "3"] {
+        SetRole(role);
+        is_resp3_ = is_resp3;
+        Reply([&](RespWriter& writer) {
+          writer.BeginMap(7);
+          for (const char* text : {"server", "snapknn", "version", "7.0.0", "proto"}) writer.WriteBulk(text);
+          writer.WriteInteger(is_resp3 ? 3 : 2);
+          writer.WriteBulk("id");
+          writer.WriteInteger(0);
+          for (const char* text : {"mode", GetRedisMode(front_end_.service), "role", "master", "modules"})
+            writer.WriteBulk(text);
+          writer.BeginArray(0);
+        });
+      });
 }
 
 void RespConnection::RunClient(Arguments arguments) {

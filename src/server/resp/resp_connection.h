@@ -170,7 +170,7 @@ class RespConnection : public net::Connection {
   void ExportOffsets(const pb::PinRequest& pin, uint64_t number);
   void RunLoad(Arguments arguments);
   void RunAdmin(Arguments arguments);
-  void RunSwitchOutcome(Arguments arguments);
+  void RunSwitchQuery(Arguments arguments);
   void RunAction(pb::AdminRequest request);
 
   // In cluster_commands.cc.

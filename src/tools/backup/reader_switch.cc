@@ -38,7 +38,7 @@ void RequirePublishedLoad(const pb::ClusterStatus& source, const pb::ClusterStat
               target.snapshot().snapshot(), lacks_items ? "items" : "users");
 }
 
-// Returns the contents of the authority's file, for the target's connections to the source.
+// Returns the contents of the authority's file, for the clusters' connections to each other.
 std::string ReadAuthority(const client::ClientOptions& options) {
   if (options.tls_ca_file.empty()) return "";
   std::string authority(formats::MappedFile(options.tls_ca_file).GetBytes());
@@ -176,7 +176,7 @@ class ReaderSwitch {
     source.set_change_count(source_.GetState().change_count() + 1);
     for (std::string& endpoint : source_.ListLiveEndpoints(kMaxProbedEndpointCount))
       source.add_endpoints(std::move(endpoint));
-    source.set_tls_authority(ReadAuthority(options_.source));
+    source.set_tls_authority(authority_);
     *source.mutable_received_release_ids() = source_.GetState().received_release_ids();
 
     pb::SwitchStep step;
@@ -247,6 +247,7 @@ class ReaderSwitch {
       step.set_target_snapshot(target_state_.record.snapshot());
       step.mutable_destinations()->Add(destinations_.begin(), destinations_.end());
       step.set_accepts_unsourced_writes(AcceptsUnsourcedWrites());
+      step.set_target_tls_authority(authority_);
       source_.RunStep(pb::SwitchStep::COMMIT, step);
       return std::nullopt;
     } catch (const Error& error) {
@@ -279,6 +280,7 @@ class ReaderSwitch {
 
   const SwitchOptions& options_;
   const std::string switch_id_ = client::CreateToken();
+  const std::string authority_ = ReadAuthority(options_.source);  // It is that of both clusters.
   SwitchSide source_{options_.source, switch_id_};
   SwitchSide target_{options_.target, switch_id_};
   const std::vector<std::string> destinations_ = target_.ListLiveEndpoints(kMaxReadDestinationCount);

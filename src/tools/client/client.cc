@@ -398,9 +398,17 @@ void Client::RunAdminAction(const pb::AdminRequest& request) {
   channel_->RunCommand(command.GetArguments());
 }
 
+pb::RoutingTable Client::GetLiveNodes(const std::string& cluster_id) {
+  RespReply reply = channel_->RunCommand({"KNN.SWITCH", "NODES", cluster_id});
+  pb::RoutingTable table;
+  table.set_epoch(ConvertInteger<uint64_t>(reply.GetElements(2)[0]));
+  for (RespReply& endpoint : reply.elements[1].GetElements()) table.add_endpoints(endpoint.GetString());
+  return table;
+}
+
 SwitchOutcome Client::GetSwitchOutcome(const pb::SwitchSource& source) {
   Command command("KNN.SWITCH");
-  command.AddArguments(source.cluster_id(), source.switch_id(), source.change_count());
+  command.AddArguments("OUTCOME", source.cluster_id(), source.switch_id(), source.change_count());
   return ParseSwitchOutcome(channel_->RunCommand(command.GetArguments()).GetString());
 }
 

@@ -120,7 +120,8 @@ class Client {
   pb::ExportReply ExportShard(const pb::ExportRequest& request);
 
   void RunAdminAction(const pb::AdminRequest& request);
-  // The client must be one of the switch's source.
+  // These two need no password, but the client's cluster must be the named one.
+  pb::RoutingTable GetLiveNodes(const std::string& cluster_id);  // The table has no shards.
   SwitchOutcome GetSwitchOutcome(const pb::SwitchSource& source);
 
  private:

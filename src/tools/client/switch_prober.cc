@@ -7,14 +7,15 @@
 namespace snapknn::client {
 namespace {
 
-Result<SwitchOutcome> RequestSwitchOutcome(const pb::SwitchSource& source) {
+template <typename Reply>
+Result<Reply> CallWithoutCredentials(const PeerCluster& cluster, const std::function<Reply(Client&)>& call) {
   try {
-    return Client({.endpoints = {source.endpoints().begin(), source.endpoints().end()},
-                   .tls_authority = source.tls_authority(),
+    Client client({.endpoints = cluster.endpoints,
+                   .tls_authority = cluster.tls_authority,
                    .checks_cluster_id = false,
                    .request_timeout = 1s,
-                   .retry_timeout = 2s})
-        .GetSwitchOutcome(source);
+                   .retry_timeout = 2s});
+    return call(client);
   } catch (const Error& error) {
     return error;
   }
@@ -22,15 +23,30 @@ Result<SwitchOutcome> RequestSwitchOutcome(const pb::SwitchSource& source) {
 
 }  // namespace
 
-Task<SwitchOutcome> SwitchProber::ProbeSource(pb::SwitchSource source) {
+template <typename Reply>
+Task<Reply> SwitchProber::CallCluster(PeerCluster cluster, std::function<Reply(Client&)> call) {
   if (!thread_) thread_ = std::make_unique<ThreadPool>(1);
-  co_return co_await AwaitCallback<SwitchOutcome>(runtime_, [&](Callback<SwitchOutcome> callback) {
-    thread_->PostJob([this, source, callback = std::move(callback)]() mutable {
-      boost::asio::post(
-          runtime_.GetExecutor(),
-          [callback = std::move(callback), outcome = RequestSwitchOutcome(source)] { callback(outcome); });
+  co_return co_await AwaitCallback<Reply>(runtime_, [&](Callback<Reply> callback) {
+    thread_->PostJob([this, cluster, call, callback = std::move(callback)]() mutable {
+      boost::asio::post(runtime_.GetExecutor(),
+                        [callback = std::move(callback), reply = CallWithoutCredentials(cluster, call)] {
+                          callback(reply);
+                        });
     });
   });
+}
+
+SwitchProbe SwitchProber::CreateProbe() {
+  const auto get_outcome = [this](const pb::SwitchSource& source) {
+    return CallCluster<SwitchOutcome>(
+        {source.cluster_id(), {source.endpoints().begin(), source.endpoints().end()}, source.tls_authority()},
+        [source](Client& client) { return client.GetSwitchOutcome(source); });
+  };
+  const auto get_target_nodes = [this](const PeerCluster& target) {
+    return CallCluster<pb::RoutingTable>(
+        target, [cluster_id = target.cluster_id](Client& client) { return client.GetLiveNodes(cluster_id); });
+  };
+  return {get_outcome, get_target_nodes};
 }
 
 }  // namespace snapknn::client

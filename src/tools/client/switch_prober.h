@@ -8,14 +8,20 @@
 
 namespace snapknn::client {
 
+class Client;
+
 // The client blocks, so it gets a thread of its own at the first probe.
 class SwitchProber {
  public:
   explicit SwitchProber(Runtime& runtime) : runtime_(runtime) {}
 
-  Task<SwitchOutcome> ProbeSource(pb::SwitchSource source);
+  // The result refers to this object.
+  SwitchProbe CreateProbe();
 
  private:
+  template <typename Reply>
+  Task<Reply> CallCluster(PeerCluster cluster, std::function<Reply(Client&)> call);
+
   Runtime& runtime_;
   std::unique_ptr<ThreadPool> thread_;
 };
