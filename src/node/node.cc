@@ -241,7 +241,7 @@ class ClusterNode : public Node {
     const rpc::Topology* topology = engine_.GetTopology().get();
     if (topology == nullptr) return {};
     const uint64_t user_id = request.user_ids[0];
-    if (request.mode == LookupRequest::Mode::kLatest && IsCutOff()) {
+    if (IsCutOff() && (request.mode == LookupRequest::Mode::kLatest || !lookups_.IsSnapshotKnown(request))) {
       const std::string_view backup = FindFallbackRedirect(*topology, options_.endpoint, user_id);
       if (!backup.empty()) return backup;
     } else if (IsFenced(GetReadSetting())) {
@@ -457,10 +457,10 @@ class ClusterNode : public Node {
                         store_,   segments_,    revision_file_, disk_tester_};
   std::map<rpc::Method, CallLimiter> call_limiters_;
   RecordWaiter record_waiter_{runtime_, failure_timeout_, std::bind_front(&ClusterNode::FetchRecord, this)};
-  Election election_{
-      {runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning, revision_file_},
-      link_,
-      directory_};
+  Election election_{{runtime_, rpc_, segments_, environment_.metadata, options_.config, options_.tuning,
+                      revision_file_, environment_.switch_probe},
+                     link_,
+                     directory_};
   Evacuation evacuation_{runtime_, rpc_, engine_, link_, election_, failure_timeout_};
   WriteBatcher writes_{runtime_, options_.config, segments_, engine_, link_};
   ListFetcher fetcher_{runtime_,   environment_.transport, rpc_,           engine_, link_,

@@ -9,7 +9,8 @@ const Release& GetCurrentRelease() {
     for (const char* field :
          {"WriteRequest.load", "WriteRequest.Load.run_id", "WriteRequest.Load.restore_stage",
           "AdminRequest.start_load", "AdminRequest.StartLoad.run_id",
-          "AdminRequest.StartLoad.known_run_count", "AdminRequest.StartLoad.keys"})
+          "AdminRequest.StartLoad.known_run_count", "AdminRequest.StartLoad.keys", "AdminRequest.switch_step",
+          "AdminRequest.forces_reads"})
       release.field_versions[std::string("snapknn.pb.") + field] = kClusterVersion9;
     return release;
   }();

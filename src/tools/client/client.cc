@@ -383,17 +383,33 @@ void Client::RunAdminAction(const pb::AdminRequest& request) {
     command.AddArguments("SET", "READS", pb::ReadSetting::Mode_Name(request.reads().mode()));
     if (!request.reads().destinations().empty())
       command.AddText(absl::StrJoin(request.reads().destinations(), ","));
-    if (!request.switch_owner().empty()) command.AddArguments("OWNER", request.switch_owner());
+    if (request.forces_reads()) command.AddArguments("FORCE");
   }
-  if (request.has_lock_switch())
-    command.AddArguments("LOCK-SWITCH", request.lock_switch().expected_owner(),
-                         request.lock_switch().owner());
+  if (request.has_switch_step()) {
+    std::string json;
+    SNAPKNN_CHECK(google::protobuf::util::MessageToJsonString(request.switch_step(), &json).ok());
+    command.AddArguments("SWITCH").AddText(std::move(json));
+  }
   if (request.has_advance()) {
     const pb::AdminRequest::Advance& advance = request.advance();
     command.AddArguments("ADVANCE", "POSITION", advance.position(), "SNAPSHOT", advance.snapshot(), "TIME",
                          advance.cutoff_time_ms());
   }
   channel_->RunCommand(command.GetArguments());
+}
+
+pb::RoutingTable Client::GetLiveNodes(const std::string& cluster_id) {
+  RespReply reply = channel_->RunCommand({"KNN.SWITCH", "NODES", cluster_id});
+  pb::RoutingTable table;
+  table.set_epoch(ConvertInteger<uint64_t>(reply.GetElements(2)[0]));
+  for (RespReply& endpoint : reply.elements[1].GetElements()) table.add_endpoints(endpoint.GetString());
+  return table;
+}
+
+SwitchOutcome Client::GetSwitchOutcome(const pb::SwitchSource& source) {
+  Command command("KNN.SWITCH");
+  command.AddArguments("OUTCOME", source.cluster_id(), source.switch_id(), source.change_count());
+  return ParseSwitchOutcome(channel_->RunCommand(command.GetArguments()).GetString());
 }
 
 ClientOptions RotateEndpoints(ClientOptions options, size_t index) {

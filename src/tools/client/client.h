@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/api.pb.h"
+#include "protocol/switch_outcome.h"
 #include "tools/client/client_options.h"
 
 namespace snapknn::client {
@@ -119,6 +120,9 @@ class Client {
   pb::ExportReply ExportShard(const pb::ExportRequest& request);
 
   void RunAdminAction(const pb::AdminRequest& request);
+  // These two need no password, but the client's cluster must be the named one.
+  pb::RoutingTable GetLiveNodes(const std::string& cluster_id);  // The table has no shards.
+  SwitchOutcome GetSwitchOutcome(const pb::SwitchSource& source);
 
  private:
   std::unique_ptr<ClientChannel> channel_;
