@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -20,6 +21,8 @@ struct RequestAgeLimits {
   Duration grace_period = 1s;
 };
 
+struct PipelinedWrite;
+
 struct RequestOrigin {
   // Returns why the request must not take effect any more, or nothing. `arrival_time` must be set.
   std::optional<std::string> DescribeStaleness(Duration now, RequestAgeLimits limits = {}) const;
@@ -30,6 +33,7 @@ struct RequestOrigin {
   std::optional<Duration> arrival_time;
   // Returns whether the client may have stopped waiting for the reply.
   std::function<bool()> may_be_abandoned = [] { return false; };
+  std::shared_ptr<const PipelinedWrite> pipelined_write;  // Null unless the client may pipeline its writes.
 };
 
 }  // namespace snapknn::node

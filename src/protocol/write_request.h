@@ -10,6 +10,12 @@
 
 namespace snapknn {
 
+// The cause of a BUSY that keeps a pipeline in order (node/write/write_pipeline.h).
+constexpr std::string_view kFailedPredecessorText =
+    "an earlier write of this connection has failed and may name the same ID: retry the failed writes in "
+    "their "
+    "order";
+
 constexpr size_t kMaxLeaseNameBytes = 128;
 constexpr size_t kMaxSourceNameBytes = 128;
 constexpr uint64_t kMaxSourceOffset = (uint64_t{1} << 53) - 1;

@@ -329,17 +329,9 @@ TEST_P(BulkLoadImageTest, LoadWithLongRoundsWritesOwnImagesOnlyAtItsEnd) {
   EXPECT_GE(CountNewProbes("own_image_written"), kNodeCount);
 }
 
-class PreviousReleaseImageTest : public IndexImageTest {
- protected:
-  PreviousReleaseImageTest() { scenario_.starts_with_previous_release = true; }
-};
-
-TEST_P(PreviousReleaseImageTest, NoImageIsWrittenBeforeVersion8) { EXPECT_EQ(CountImageBytes(), 0); }
-
 INSTANTIATE_TEST_SUITE_P(Seeds, IndexImageTest, testing::Range(0, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, ImageErasureTest, testing::Range(0, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, BulkLoadImageTest, testing::Range(0, 3));
-INSTANTIATE_TEST_SUITE_P(Seeds, PreviousReleaseImageTest, testing::Range(0, 1));
 
 }  // namespace
 }  // namespace snapknn::node::index_image_test

@@ -181,12 +181,14 @@ pb::CommitBatchReply Sequencer::AppendBatch(OpenRecord& open, const PendingBatch
   entry.set_first_position(head.last_position() + 1);
   entry.set_request_count(request.writes_size());
   open.admits_items = capacity_.HasGroupHeadroom(open.backlog);
+  open.has_busy_write = false;
   open.backlog.CountEntry(SummarizeBatch(request), 1);
   for (int index = 0; index < request.writes_size(); ++index) {
     const uint64_t position = entry.first_position() + index;
     try {
       reply.add_positions(AcceptWrite(open, batch, request.writes(index), position));
     } catch (const Error& error) {
+      open.has_busy_write |= error.GetCode() == ErrorCode::kBusy;
       reply.add_positions(0);
       pb::CommitBatchReply::Refusal& refusal = *reply.add_refusals();
       refusal.set_error_code(static_cast<uint32_t>(error.GetCode()));
@@ -259,6 +261,8 @@ void Sequencer::CheckWrite(const OpenRecord& open, const pb::WriteSummary& write
         "of {} nodes",
         state_.topology->GetMinGroupSize());
   }
+  if (write.is_dependent() && open.has_busy_write)
+    throw Error(ErrorCode::kBusy, "{}", kFailedPredecessorText);
 }
 
 void Sequencer::SkipPositions(Transaction& transaction, uint64_t position) {

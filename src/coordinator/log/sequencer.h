@@ -61,6 +61,7 @@ class Sequencer {
     // Capacity::HasGroupHeadroom before the current batch, so that a batch of any size is admitted
     // eventually.
     bool admits_items = true;
+    bool has_busy_write = false;  // In the current batch.
     pb::LogRecord record = {};
     TokenSet tokens = {};
     SourceOffsets::Updates offsets = {};

@@ -84,6 +84,16 @@ std::optional<int64_t> ClusterClock::GetMajorityTimeMs(std::span<const std::stri
   return std::clamp(established_time_ms, times[times.size() - majority_count], times.back());
 }
 
+bool ClusterClock::HasMajorityReached(std::span<const std::string> member_names, int64_t time_ms,
+                                      Duration now) const {
+  const auto has_reached = [&](const std::string& name) {
+    const auto entry = readings_.find(name);
+    return entry != readings_.end() && IsCurrent(entry->second, now) &&
+           entry->second.unix_time_ms + (now - entry->second.receive_time) / 1ms >= time_ms;
+  };
+  return std::cmp_greater(std::ranges::count_if(member_names, has_reached), member_names.size() / 2);
+}
+
 std::optional<int64_t> ClusterClock::GetLatestTimeMs(std::span<const std::string> member_names,
                                                      Duration now) const {
   std::vector<Reading> readings;

@@ -31,6 +31,10 @@ class ClusterClock {
   // running, up to the latest clock.
   std::optional<int64_t> GetMajorityTimeMs(std::span<const std::string> member_names, Duration now) const;
 
+  // Returns whether the clocks of a majority have reached `time_ms`, if they run as fast as the monotonic
+  // one.
+  bool HasMajorityReached(std::span<const std::string> member_names, int64_t time_ms, Duration now) const;
+
   // Returns the latest time that a right clock among `member_names` may show, or nothing unless a majority is
   // reporting steadily. If that majority has right clocks, the result errs by about the failure timeout at
   // most.

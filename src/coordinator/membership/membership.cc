@@ -430,7 +430,13 @@ int64_t Membership::GetClusterTimeMs() const {
   // The local clock is the more precise one when it agrees with the majority.
   const int64_t own_time_ms = term_.GetRuntime().GetUnixTimeMs();
   const int64_t tolerance_ms = 50 + GetHeartbeatInterval() / 10ms;
-  return std::abs(own_time_ms - *majority_time_ms) <= tolerance_ms ? own_time_ms : *majority_time_ms;
+  if (std::abs(own_time_ms - *majority_time_ms) > tolerance_ms) return *majority_time_ms;
+  // That tolerance grows with the failure timeout, but an item must not expire earlier than this.
+  constexpr int64_t kMaxLeadMs = 80;
+  const bool is_confirmed =
+      own_time_ms <= *majority_time_ms + kMaxLeadMs ||
+      clock_.HasMajorityReached(ListMemberNames(), own_time_ms - kMaxLeadMs, term_.GetTime());
+  return is_confirmed ? own_time_ms : *majority_time_ms;
 }
 
 std::map<std::string, int64_t> Membership::GetClockOffsetsMs() const {

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/hash.h"
+#include "node/write/write_pipeline.h"
 #include "protocol/row_counts.h"
 #include "protocol/write_request.h"
 
@@ -152,6 +153,7 @@ std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes, const S
   for (const PendingWrite& write : writes) byte_count += write.byte_count;
   std::string batch;
   batch.reserve(byte_count);
+  std::vector<std::pair<uint64_t, const PipelinedWrite*>> pipelined_writes;
   for (PendingWrite& write : writes) {
     try {
       PrepareWrite(space_, write.request);
@@ -162,7 +164,10 @@ std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes, const S
     *commit.add_writes() = SummarizeWrite(write.request, shard_map);
     NormalizeExpireTimes(write.request);
     MoveIntoBatch(std::move(write.request), batch);
+    pipelined_writes.emplace_back(write.origin.connection_id, write.origin.pipelined_write.get());
   }
+  for (int index = 0; const bool is_dependent : FindDependentWrites(pipelined_writes))
+    commit.mutable_writes(index++)->set_is_dependent(is_dependent);
   return batch;
 }
 
@@ -198,8 +203,12 @@ Task<pb::CommitBatchReply> WriteBatcher::SendCommit(const std::vector<PendingWri
   commit.set_batch_number(++sent_commit_count_);
   const Duration now = runtime_.GetMonotonicTime();
   for (int index = 0; const PendingWrite& write : writes) {
-    if (!write.validation_error)
-      commit.mutable_writes(index++)->set_staleness(write.origin.DescribeStaleness(now).value_or(""));
+    if (write.validation_error) continue;
+    // The earlier batches have their replies.
+    const bool follows_failure =
+        write.origin.pipelined_write && write.origin.pipelined_write->FollowsFailure();
+    commit.mutable_writes(index++)->set_staleness(write.origin.DescribeStaleness(now).value_or(
+        std::string(follows_failure ? kFailedPredecessorText : "")));
   }
   commit.set_remote_copy_count(segments_.CountRemoteCopies(commit.stored()));
   Result<pb::CommitBatchReply> reply = co_await CatchError(link_.CallWithFence<pb::CommitBatchReply>(

@@ -103,7 +103,20 @@ void RespConnection::AdmitPartialCommand() {
                            });
 }
 
+void RespConnection::RecordUnreadCommand() {
+  const std::vector<std::string>& arguments = parser_.GetArguments();
+  if (arguments.empty() || !IsKeyword(arguments[0], "KNN.WRITE")) return;
+  waiting_write_ = write_pipeline_.AddWrite(nullptr, input_time_, is_refusing_commands_);
+  RecordUnstartedCommand();
+}
+
+void RespConnection::RecordUnstartedCommand() {
+  if (const auto write = std::exchange(waiting_write_, nullptr))
+    write_pipeline_.FinishWrite(*write, /*needs_retry=*/true, front_end_.runtime.GetMonotonicTime());
+}
+
 void RespConnection::RefusePartialCommand(const Error& error) {
+  RecordUnreadCommand();
   parser_.DiscardCommand();
   charge_.FinishRequest();
   is_refusing_commands_ ? RefuseCommand() : ReplyError(error);
@@ -205,7 +218,10 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
   const RespParser::Limits limits{kMaxLookupUsers + kArgumentCountMargin,
                                   front_end_.GetMaxRequestBytes() + kByteCountMargin};
   is_refusing_commands_ &= IsOutputBlocked();
-  if (is_refusing_commands_ && std::exchange(deferred_, std::nullopt)) RefuseCommand();
+  if (is_refusing_commands_ && std::exchange(deferred_, std::nullopt)) {
+    RecordUnstartedCommand();
+    RefuseCommand();
+  }
   while (!IsClosing()) {
     if (deferred_) {
       if (!CanStart(deferred_->first)) return false;
@@ -225,6 +241,7 @@ bool RespConnection::ConsumeInput(std::string_view& input) {
       case RespParser::Status::kIncomplete:
         break;
       case RespParser::Status::kCommand:
+        has_more_input_ = !input.empty();
         RunCommand(parser_.GetArguments());
         parser_.DiscardCommand();
         arrival_.RecordRequestEnd(input_time_, [&] { return input.size() + CountWaitingBytes(); });
@@ -274,6 +291,7 @@ RespConnection::Admission RespConnection::AdmitCommand(Kind kind, CommandSize si
   if (!refusal && charge_.NeedsAdmission(message_bytes, kind == Kind::kWrite))
     return charge_.TryAdmitRequest(byte_count) ? Admission::kAdmitted : Admission::kMustWait;
   if (!refusal && charge_.HasRoom(message_bytes, byte_count)) return Admission::kAdmitted;
+  RecordUnstartedCommand();
   ReplyError(refusal.value_or(charge_.CreateShortageError()));
   return Admission::kRefused;
 }
@@ -285,6 +303,7 @@ void RespConnection::WaitForAdmission(CommandSize size, std::function<void(uint6
                            [this, size, start = std::move(start)](std::optional<Error> refusal) {
                              waiting_request_bytes_ = 0;
                              UpdateCharge();
+                             if (refusal) RecordUnstartedCommand();
                              refusal ? ReplyError(*refusal) : start(AddCommandReply(size));
                              charge_.FinishRequest();
                              ScheduleTurn();
@@ -397,6 +416,7 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
   if (role_ != Role::kNone) slot_.RecordAuthentication();
   if (is_refusing_commands_) {
     is_in_transaction_ = IsKeyword(name, "MULTI") || (is_in_transaction_ && !EndsTransaction(name));
+    RecordUnreadCommand();
     return RefuseCommand();
   }
   if (is_in_transaction_ && !IsKeyword(name, "QUIT")) {

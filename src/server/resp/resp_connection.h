@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "net/connection.h"
+#include "node/write/write_pipeline.h"
 #include "server/buffer_charge.h"
 #include "server/connection_slot.h"
 #include "server/resp/command_arguments.h"
@@ -85,6 +86,10 @@ class RespConnection : public net::Connection {
   void UpdateReadAhead();
   // Replies BUSY without further memory.
   void RefuseCommand();
+  // Call this before the command in the parser is refused unread.
+  void RecordUnreadCommand();
+  // Call this when a parsed command is refused before it starts.
+  void RecordUnstartedCommand();
   bool IsBufferFull();
   // Returns false if the next command must wait for its share of the event loop. A turn then follows.
   bool TryAcquireLoopTime();
@@ -214,8 +219,11 @@ class RespConnection : public net::Connection {
   bool is_waiting_for_slice_ = false;
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;
-  bool uses_inline_commands_ = false;  // Whether the last known command was inline.
-  bool is_last_command_ = false;       // The client must reconnect, since no later write could succeed.
+  bool has_more_input_ = false;  // After the command that was parsed last.
+  node::WritePipeline write_pipeline_;
+  std::shared_ptr<const node::PipelinedWrite> waiting_write_;  // It is parsed, but has not started.
+  bool uses_inline_commands_ = false;                          // Whether the last known command was inline.
+  bool is_last_command_ = false;  // The client must reconnect, since no later write could succeed.
   // A status comes from the coordinator, so it may name a snapshot that this node does not know yet.
   uint64_t status_snapshot_ = 0;
   Duration input_time_{};  // The input that is being parsed had been read by this time.
