@@ -10,7 +10,7 @@
 
 namespace snapknn {
 
-// The cause of a BUSY that keeps a pipeline in order (node/write/write_pipeline.h).
+// The cause of a BUSY that keeps a pipeline in order (server/resp/write_pipeline.h).
 constexpr std::string_view kFailedPredecessorText =
     "an earlier write of this connection has failed and may name the same ID: retry the failed writes in "
     "their "

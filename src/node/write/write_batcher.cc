@@ -3,7 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/hash.h"
-#include "node/write/write_pipeline.h"
+#include "node/write/pipelined_write.h"
 #include "protocol/row_counts.h"
 #include "protocol/write_request.h"
 

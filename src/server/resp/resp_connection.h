@@ -6,11 +6,11 @@
 #include <deque>
 
 #include "net/connection.h"
-#include "node/write/write_pipeline.h"
 #include "server/buffer_charge.h"
 #include "server/connection_slot.h"
 #include "server/resp/command_arguments.h"
 #include "server/resp/resp_parser.h"
+#include "server/resp/write_pipeline.h"
 
 namespace snapknn::server {
 
@@ -220,7 +220,7 @@ class RespConnection : public net::Connection {
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;
   bool has_more_input_ = false;  // After the command that was parsed last.
-  node::WritePipeline write_pipeline_;
+  WritePipeline write_pipeline_;
   std::shared_ptr<const node::PipelinedWrite> waiting_write_;  // It is parsed, but has not started.
   bool uses_inline_commands_ = false;                          // Whether the last known command was inline.
   bool is_last_command_ = false;  // The client must reconnect, since no later write could succeed.

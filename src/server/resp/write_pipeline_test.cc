@@ -1,13 +1,13 @@
-#include "node/write/write_pipeline.h"
+#include "server/resp/write_pipeline.h"
 
 #include <gmock/gmock.h>
 
 #include "base/bytes.h"
 
-namespace snapknn::node::write_pipeline_test {
+namespace snapknn::server::write_pipeline_test {
 namespace {
 
-using Write = std::shared_ptr<const PipelinedWrite>;
+using Write = std::shared_ptr<const node::PipelinedWrite>;
 
 class WritePipelineTest : public testing::Test {
  protected:
@@ -86,16 +86,5 @@ TEST_F(WritePipelineTest, AClientThatAwaitsEachReplyIsNeverRefused) {
   }
 }
 
-TEST_F(WritePipelineTest, FindsTheDependentWritesOfABatch) {
-  const Write first = AddWrite("", 1);
-  const Write second = AddWrite("", 2);
-  const Write large = AddWrite("", 100, 10'000);
-  const std::vector<std::pair<uint64_t, const PipelinedWrite*>> writes{
-      {1, first.get()}, {1, second.get()}, {2, first.get()}, {0, nullptr},
-      {1, first.get()}, {2, large.get()},  {2, second.get()}};
-  EXPECT_THAT(FindDependentWrites(writes),
-              testing::ElementsAre(false, false, false, false, true, true, true));
-}
-
 }  // namespace
-}  // namespace snapknn::node::write_pipeline_test
+}  // namespace snapknn::server::write_pipeline_test

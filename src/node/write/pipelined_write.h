@@ -1,0 +1,47 @@
+// What the write path knows of the other writes of a connection. server/resp/write_pipeline.h has the rule.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <deque>
+#include <memory>
+#include <span>
+
+#include "base/runtime.h"
+
+namespace snapknn::node {
+
+// The writes that have failed since the client last showed that it had read all failures.
+struct PipelineFailures {
+  uint64_t first_sequence = UINT64_MAX;
+  Duration first_time{};
+  absl::flat_hash_set<uint32_t> keys;
+  bool has_all_keys = false;
+  // Of the first failed write that has one, and of the newest ones.
+  std::optional<std::pair<uint64_t, uint64_t>> first_sequence_and_fingerprint;
+  std::deque<uint64_t> fingerprints;
+};
+
+struct PipelinedWrite {
+  // Returns whether an earlier write with a common key has failed.
+  bool FollowsFailure() const {
+    if (!failures || failures->first_sequence >= sequence) return false;
+    if (has_all_keys) return failures->has_all_keys || !failures->keys.empty();
+    return std::ranges::any_of(
+        keys, [&](uint32_t key) { return failures->has_all_keys || failures->keys.contains(key); });
+  }
+
+  uint64_t sequence = 0;
+  std::optional<uint64_t> fingerprint;    // A retry has the same one.
+  absl::InlinedVector<uint32_t, 4> keys;  // The hashes of its IDs.
+  bool has_all_keys = false;              // Its IDs are too many, or unknown.
+  std::shared_ptr<PipelineFailures> failures;
+};
+
+// Returns for each write of a batch whether an earlier one of its connection may have a common key. A write
+// is given with its connection's ID, and may be null.
+std::vector<bool> FindDependentWrites(std::span<const std::pair<uint64_t, const PipelinedWrite*>> writes);
+
+}  // namespace snapknn::node
