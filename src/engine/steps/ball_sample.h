@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "engine/steps/arrival_baseline.h"
 #include "engine/steps/step_context.h"
 #include "index/ball_index.h"
 
@@ -16,6 +17,7 @@ class BallSample {
 
   // The index omits unbounded balls, and usually has one row for all users with the same ball.
   const index::BallIndex& GetBalls() const { return balls_; }
+  ArrivalBaseline& GetArrivalBaseline() { return arrival_baseline_; }
 
   // Notes the users whose balls a round has changed. Calls for different shards may run concurrently.
   void RecordChanges(const Shard& shard, const UserShard::Changes& changes);
@@ -29,6 +31,7 @@ class BallSample {
   void FollowPrimaries(const StepContext& context);
 
   index::BallIndex balls_;
+  ArrivalBaseline arrival_baseline_;
   size_t stride_ = 1;  // One user in this many is sampled.
   std::map<uint32_t, absl::btree_set<uint64_t>> changed_ids_by_shard_;
 };

@@ -12,6 +12,7 @@ HotItemTest::HotItemTest(StepContext& context, BallSample& sample, uint64_t ordi
                          double hot_item_factor)
     : context_(context),
       balls_(sample.GetBalls()),
+      arrival_baseline_(sample.GetArrivalBaseline()),
       has_pending_users_(std::ranges::any_of(context.primaries, [](const Shard* shard) {
         return shard->users->CountUsers(UserState::kPending) > 0;
       })) {
@@ -31,13 +32,29 @@ std::vector<bool> HotItemTest::TestItems(index::ItemSpan items) const {
   return are_hot;
 }
 
-void HotItemTest::FindCandidates(RoundChanges& changes) const {
+void HotItemTest::ApplyArrivalBaseline(std::span<const NewRow> rows) {
+  // Only an inner product lets all users prefer the recent items, without an update of their vectors.
+  const double ball_count = balls_.GetSize();
+  if (context_.space.metric != Metric::kInnerProduct || min_ball_count_ > ball_count) return;
+  const size_t sample_size = std::min(rows.size(), ArrivalBaseline::kSampleSize);
+  ItemRows items;
+  for (size_t index = 0; index < sample_size; ++index) {
+    const auto& [source, row] = rows[index * rows.size() / sample_size];
+    items.CopyRow(DropAttributes(*source), row);
+  }
+  arrival_baseline_.AddItems(context_, balls_, items, min_ball_count_ / ball_count);
+  min_ball_count_ =
+      std::max<uint32_t>(min_ball_count_, std::ceil(arrival_baseline_.GetHotShare() * ball_count));
+}
+
+void HotItemTest::FindCandidates(RoundChanges& changes) {
   constexpr size_t kTaskItemCount = 2048;
-  std::vector<std::pair<Rows<ItemState>*, size_t>> rows;
+  std::vector<NewRow> rows;
   for (auto& [shard, shard_changes] : changes) {
     for (size_t row = 0; row < shard_changes.items.inserted.GetSize(); ++row)
       rows.emplace_back(&shard_changes.items.inserted, row);
   }
+  ApplyArrivalBaseline(rows);
   context_.runner.VisitRanges(rows.size(), kTaskItemCount, [&](size_t first, size_t end) {
     const std::span task_rows = std::span(rows).subspan(first, end - first);
     ItemRows items;

@@ -7,7 +7,8 @@
 namespace snapknn::engine {
 
 // An item is hot if it is inside `hot_item_factor` times more sampled balls than an average ordinary item,
-// and inside enough of them that its topic's takedown would be costly.
+// and inside enough of them that its topic's takedown would be costly. If the scores favor recent items, it
+// must also be unusual among those.
 class HotItemTest {
  public:
   // The cluster has `ordinary_item_count` items that are not hot. Construct the test before the round edits
@@ -15,18 +16,23 @@ class HotItemTest {
   HotItemTest(StepContext& context, BallSample& sample, uint64_t ordinary_item_count, double hot_item_factor);
 
   // Marks the new items that pass the test as hot.
-  void FindCandidates(RoundChanges& changes) const;
+  void FindCandidates(RoundChanges& changes);
   // Tests the next few hot items again, and replaces those that fail with ordinary copies. Snapshot records
   // count no such replacement, which is correct only if no write follows before the publication. So the round
   // must end at a cutoff, whose time is `cutoff_time_ms`.
   void DemoteItems(RoundChanges& changes, int64_t cutoff_time_ms) const;
 
  private:
+  using NewRow = std::pair<Rows<ItemState>*, size_t>;
+
+  // Adds a sample of `rows` to the baseline, and raises min_ball_count_ to suit it.
+  void ApplyArrivalBaseline(std::span<const NewRow> rows);
   // Returns whether each item passes the test.
   std::vector<bool> TestItems(index::ItemSpan items) const;
 
   StepContext& context_;
   const index::BallIndex& balls_;
+  ArrivalBaseline& arrival_baseline_;
   uint32_t min_ball_count_;
   bool has_pending_users_;
 };
