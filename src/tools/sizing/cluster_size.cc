@@ -15,6 +15,8 @@ constexpr uint32_t kMaxMachineCount = 4096;
 // The rest of the busiest machine's CPU time is for storms, for serial sections and for errors of the
 // estimate.
 constexpr double kMaxCpuFraction = 0.7;
+// The share of the memory, disk and image capacity that the rows may take. The alerts start at 0.85.
+constexpr double kMaxCapacityFraction = 0.84;
 
 // The core-seconds outside the joins, for 64 components. journal/design/sizing.md has the measurements.
 constexpr double kSecondsPerInsert = 15e-6;  // With the removal of one item.
@@ -59,6 +61,24 @@ void AddConsumption(const ClusterConfig& config, const TargetLoad& target, doubl
   size.resident_memory_bytes += memory_bytes + count_extra_entries(reserve) * 2.0 * sizeof(Neighbor);
 }
 
+// The disks of the survivors must hold everything. The standby images need spare space between compactions.
+double ComputeMachineDiskBytes(const ClusterConfig& config, const pb::SnapshotRecord& totals,
+                               const coordinator::RowBytes& rows, double usable_memory_bytes,
+                               uint32_t machine_count) {
+  const uint32_t disk_count = std::max(machine_count - 1, kCopyCount);
+  const double peak_bytes = std::max(
+      coordinator::EstimatePeakDiskBytes(rows, usable_memory_bytes, disk_count, kCopyCount) / disk_count,
+      coordinator::EstimatePeakScratchBytes(rows, usable_memory_bytes) / (machine_count - 1));
+  const double steady_bytes =
+      kCopyCount * ((1 + coordinator::kMinGarbageFraction) * rows.checkpoints + rows.change_records) +
+      coordinator::EstimatePeakScratchBytes(rows, usable_memory_bytes);
+  const double image_bytes = static_cast<double>(totals.item_count() + totals.ball_copy_count()) *
+                             engine::EstimateImageRowBytes(config);
+  return std::max(peak_bytes / coordinator::kUsableDiskFraction,
+                  (steady_bytes + image_bytes) / machine_count / engine::kMaxFillAfterStandbyImages) /
+         kMaxCapacityFraction;
+}
+
 ClusterSize ComputeResources(const ClusterConfig& config, const TargetLoad& target,
                              const JoinPrediction& join, const Machine& machine, uint32_t machine_count) {
   const double vector_factor = std::max(1.0, config.space.dimension / 64.0);
@@ -91,12 +111,8 @@ ClusterSize ComputeResources(const ClusterConfig& config, const TargetLoad& targ
   size.usable_memory_bytes = (machine_count - 1) * coordinator::ComputeRowMemoryLimit(machine.memory_bytes);
   if (target.exclusion_count > 0)
     AddConsumption(config, target, size.usable_memory_bytes - rows.required_memory, size);
-  // The disks of the survivors must hold everything.
-  const double disk_share =
-      coordinator::kUsableDiskFraction * std::max(machine_count - 1, kCopyCount) / machine_count;
-  size.disk_bytes =
-      coordinator::EstimatePeakDiskBytes(rows, size.usable_memory_bytes, machine_count, kCopyCount) /
-      disk_share;
+  size.disk_bytes = machine_count * ComputeMachineDiskBytes(config, head.totals(), rows,
+                                                            size.usable_memory_bytes, machine_count);
   return size;
 }
 
@@ -111,7 +127,8 @@ std::optional<ClusterSize> ComputeClusterSize(const ClusterConfig& config, const
     const double survivor_count = machine_count - 1;
     const double skewed_core_seconds =
         size.snapshot_core_seconds + (join.cpu_skew - 1) * join.snapshot_core_seconds;
-    if (size.required_memory_bytes - machine_count * coordinator::kProcessBytes > size.usable_memory_bytes) {
+    if (size.required_memory_bytes - machine_count * coordinator::kProcessBytes >
+        kMaxCapacityFraction * size.usable_memory_bytes) {
       limiting_resource = "memory";
     } else if (skewed_core_seconds > kMaxCpuFraction * machine.core_count * survivor_count *
                                          ConvertToSeconds(config.snapshot_interval)) {

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/thread_pool.h"
+#include "coordinator/models/resource_model.h"
 #include "index/versioned_item_index.h"
 #include "tools/sizing/cost_curve.h"
 #include "tools/sizing/estimate.h"
@@ -42,8 +43,8 @@ TEST(ClusterSizeTest, TheScarcestResourceDecidesTheMachineCount) {
 
   const ClusterSize cheap = compute_size(kFullLoad, {.snapshot_core_seconds = 100});
   EXPECT_EQ(cheap.limiting_resource, "memory");
-  EXPECT_LT(cheap.required_memory_bytes, 0.65 * Machine().memory_bytes * (cheap.machine_count - 1));
-  EXPECT_GT(cheap.required_memory_bytes, 0.65 * Machine().memory_bytes * (cheap.machine_count - 2));
+  EXPECT_LT(cheap.required_memory_bytes, 0.84 * 0.65 * Machine().memory_bytes * (cheap.machine_count - 1));
+  EXPECT_GT(cheap.required_memory_bytes, 0.84 * 0.65 * Machine().memory_bytes * (cheap.machine_count - 2));
   EXPECT_GT(cheap.disk_bytes, 3.0 * 256 * (kFullLoad.user_count + kFullLoad.item_count));
 
   // A machine has 672 usable core-seconds per snapshot, and one machine may be lost.
@@ -52,6 +53,22 @@ TEST(ClusterSizeTest, TheScarcestResourceDecidesTheMachineCount) {
   EXPECT_EQ(costly.machine_count, 21);
   EXPECT_EQ(compute_size(kFullLoad, {.snapshot_core_seconds = 6500, .cpu_skew = 2}).machine_count, 21);
   EXPECT_FALSE(ComputeClusterSize({}, kFullLoad, {}, {.memory_bytes = 1'000'000}));
+}
+
+TEST(ClusterSizeTest, AdmissionFindsTheDisksOfTheSurvivorsBelowTheAlert) {
+  const ClusterSize size = ComputeClusterSize({}, {60'000, 600'000, 300, 50, 100}, {.ball_copy_share = 0},
+                                              {.core_count = 1, .memory_bytes = 150'000'000})
+                               .value_or(ClusterSize{});
+  ASSERT_GT(size.machine_count, 3);
+  pb::Head head;
+  head.mutable_totals()->set_user_count(60'000);
+  head.mutable_totals()->set_ball_copy_count(60'000);
+  head.mutable_totals()->set_item_count(600'000);
+  coordinator::RowBytes rows = coordinator::EstimateRowBytes({}, head);
+  coordinator::AddBackupItemBytes({}, head.totals(), rows);
+  const uint32_t survivor_count = size.machine_count - 1;
+  EXPECT_LT(coordinator::EstimatePeakDiskBytes(rows, size.usable_memory_bytes, survivor_count, 3),
+            0.85 * coordinator::kUsableDiskFraction * survivor_count * size.disk_bytes / size.machine_count);
 }
 
 TEST(ClusterSizeTest, CountsTheRefillsAndTheStorageOfExclusions) {
