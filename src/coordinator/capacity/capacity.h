@@ -90,6 +90,8 @@ class Capacity {
   // Returns the items and balls for which the partitions of one node have room once all users are searched.
   // It includes `tolerance_share` of the memory that an uneven share may take beyond the capacity.
   double ComputeMaxPartitionRows(double tolerance_share) const;
+  // Returns the regions for whose partitions a coordinator has room while it rebuilds all of them.
+  uint32_t ComputeMaxRegionCount() const;
   MemorySkew MeasureMemorySkew() const;
 
   // Sets the gauges, and adds the problems of a full cluster and of disk space that cannot be reclaimed.

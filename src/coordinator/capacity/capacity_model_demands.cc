@@ -94,6 +94,8 @@ RowBytes CapacityModel::EstimateFutureBytes(const Backlog& backlog, double ball_
   future.set_future_category_copy_count(1.0 * state_.head.future_category_copy_count() * totals.user_count() /
                                         std::max<uint64_t>(state_.head.totals().user_count(), 1));
   RowBytes rows = EstimateClusterBytes(future, budgets);
+  rows.required_memory +=
+      EstimateBallFilterGrowth(state_.head.totals(), ball_copies, resources_.row_holder_count);
   rows.round_growth +=
       std::min<uint64_t>(totals.user_count(), state_.topology->GetShardCount()) *
       engine::ComputeMaxListGrowth(config_, engine::GetMinListBudgets(config_)).shard_round_bytes;

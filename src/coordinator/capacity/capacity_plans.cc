@@ -1,5 +1,6 @@
 // The methods of Capacity that limit the plans of the regions.
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "coordinator/capacity/capacity.h"
@@ -71,6 +72,18 @@ double Capacity::ComputeMaxPartitionRows(double tolerance_share) const {
   const double spare_bytes =
       available_bytes - model_.EstimateFutureBytes({}, 1).required_memory / resources_.row_holder_count;
   return min_row_count + (std::max(0.0, spare_bytes) + tolerance_share * tolerance_bytes) / row_bytes;
+}
+
+uint32_t Capacity::ComputeMaxRegionCount() const {
+  // The request and the digest of one partition (journal/fixes/memory/partitions-on-the-coordinator.md).
+  constexpr double kPartitionBytes = 320;
+  constexpr double kBudgetFraction = 0.2;
+  // With fewer regions, a new item would reach more than 1.25 sqrt(P) nodes.
+  constexpr double kMinRegionsPerGridSide = 0.8;
+  if (resources_.node_count == 0) return UINT32_MAX;
+  return std::max(
+      std::ceil(kMinRegionsPerGridSide * std::sqrt(resources_.row_holder_count)),
+      kBudgetFraction * resources_.memory_limit_bytes / kPartitionBytes / state_.topology->GetShardCount());
 }
 
 MemorySkew Capacity::MeasureMemorySkew() const {

@@ -288,7 +288,8 @@ TEST_F(ThousandNodeTest, NewItemReachesAtMost50Nodes) {
        .item_sample = items,
        .ball_sample = {ball_ids, centers, bounds},
        .max_ball_copies = capacity_.ComputeMaxBallCopies(),
-       .max_node_row_count = capacity_.ComputeMaxPartitionRows(/*tolerance_share=*/0.5)},
+       .max_node_row_count = capacity_.ComputeMaxPartitionRows(/*tolerance_share=*/0.5),
+       .max_region_count = capacity_.ComputeMaxRegionCount()},
       runner);
   EXPECT_THAT(plan.group_sizes, testing::Each(testing::Le(50)));
 }
@@ -506,6 +507,34 @@ TEST_P(FullSizeCapacityTest, AdmitsWritesAfterTheJoinOfSeparatedTopics) {
   EXPECT_LT(status.memory_capacity_used(), 0.9);
   EXPECT_LT(status.disk_capacity_used(), 0.85);
   EXPECT_GT(status.disk_capacity_used(), 0.75) << "larger disks would hide a growth of the estimate";
+}
+
+TEST_P(FullSizeCapacityTest, CoordinatorHasRoomForRegionsOfTwoNodes) {
+  RecordAndDescribe();
+  EXPECT_GE(capacity_.ComputeMaxRegionCount(), GetParam().count / 2);
+}
+
+TEST_F(CapacityTest, ManyShardsOnSmallNodesLimitTheRegions) {
+  for (const auto& [shard_count, region_count] : {std::pair(2048, 30), {16'384, 8}}) {
+    config_.shard_count = shard_count;
+    CreateCluster(80, 100 * kMegabyte, 200 * kMegabyte);
+    RecordAndDescribe();
+    EXPECT_EQ(capacity_.ComputeMaxRegionCount(), region_count);
+  }
+}
+
+TEST_F(CapacityTest, BallsOfUsersThatAwaitTheirSearchCountWithTheirFilters) {
+  CreateCluster(10, 1000 * kMegabyte, 100'000 * kMegabyte);
+  StoreRows(1000, 10'000, 0);
+  state_.head.set_pending_search_count(10'000);
+  state_.head.mutable_totals()->set_filter_bytes(900 * kMegabyte);
+  // Each copy of all filters takes 0.25 of the capacity, and a fifth of the balls is beside such a copy.
+  state_.head.mutable_totals()->set_label_memory_bytes(0.5 * 9 * kRowMemoryBytes);
+  EXPECT_NEAR(RecordAndDescribe().memory_capacity_used(), 0.7, 0.01);
+  EXPECT_THAT(capacity_.ComputeMaxBallCopies(), AllOf(testing::Gt(2), testing::Lt(2.5)));
+
+  CreateCluster(1, 9000 * kMegabyte, 100'000 * kMegabyte);
+  EXPECT_LT(RecordAndDescribe(1min).memory_capacity_used(), 0.5);
 }
 
 TEST_P(FullSizeCapacityTest, PlanMayHaveAsManyCopiesAsFit) {

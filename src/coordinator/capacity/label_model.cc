@@ -37,6 +37,18 @@ LabelBytes EstimateAddedLabelBytes(const pb::Head& head, const Backlog& backlog)
                          backlog.label_bytes * kMemoryPerWrittenByte + kept_bytes * memory_per_stored_byte)};
 }
 
+double EstimateBallFilterGrowth(const pb::SnapshotRecord& totals, double ball_copies, double holder_count) {
+  if (holder_count <= 2) return 0;
+  const auto count_filter_copies = [&](double copies) {
+    return std::min(holder_count, 2 + copies * (1 - 2 / holder_count));
+  };
+  const double filter_memory_bytes =
+      totals.label_memory_bytes() *
+      ComputeRatio(totals.filter_bytes(), totals.label_bytes() + totals.filter_bytes());
+  const double stored_copies = ComputeRatio(totals.ball_copy_count(), totals.user_count());
+  return filter_memory_bytes * (count_filter_copies(ball_copies) / count_filter_copies(stored_copies) - 1);
+}
+
 void SetLabelBounds(pb::Head& head, const pb::Counters& counters) {
   head.set_max_label_bytes(counters.max_label_bytes());
   head.set_max_filter_bytes(counters.max_filter_bytes());

@@ -20,4 +20,8 @@ LabelBytes EstimateAddedLabelBytes(const pb::Head& head, const Backlog& backlog)
 // Stores the bounds that a round has reported in `counters`.
 void SetLabelBounds(pb::Head& head, const pb::Counters& counters);
 
+// Returns how much the memory of the stored filters changes once each ball has `ball_copies` copies, on
+// `holder_count` nodes. A node stores a filter once, for the user's shard and its ball together.
+double EstimateBallFilterGrowth(const pb::SnapshotRecord& totals, double ball_copies, double holder_count);
+
 }  // namespace snapknn::coordinator

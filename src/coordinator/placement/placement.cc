@@ -273,6 +273,20 @@ bool CanMarkedMemberHoldBackups(const pb::Placement& placement,
          ComputeRowMemoryLimit(limit_bytes);
 }
 
+std::vector<rpc::NodeId> InterleaveDomains(const pb::Placement& placement, std::vector<rpc::NodeId> nodes) {
+  std::map<std::string_view, std::vector<rpc::NodeId>> nodes_by_domain;
+  for (const rpc::NodeId node : nodes)
+    nodes_by_domain[placement.members(static_cast<int>(node)).failure_domain()].push_back(node);
+  // Domains of equal size take turns in the order of their first nodes.
+  std::map<rpc::NodeId, std::pair<double, rpc::NodeId>> ranks;
+  for (const auto& [domain, members] : nodes_by_domain) {
+    for (size_t index = 0; index < members.size(); ++index)
+      ranks[members[index]] = {(index + 0.5) / members.size(), members.front()};
+  }
+  std::ranges::sort(nodes, {}, [&](rpc::NodeId node) { return ranks.at(node); });
+  return nodes;
+}
+
 void AssignShards(pb::Placement& placement, bool separates_all_copies) {
   // The copies of lost and draining nodes move first, and then those of nodes above the mean. In any other
   // order, a node would give up copies only to receive others.

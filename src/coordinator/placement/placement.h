@@ -39,6 +39,9 @@ bool CanSpareCoordinator(const pb::Placement& placement, rpc::NodeId node);
 bool CanMarkedMemberHoldBackups(const pb::Placement& placement,
                                 absl::FunctionRef<ClusterLoad()> estimate_load);
 
+// Orders `nodes` so that each run of them has about an even share of every failure domain.
+std::vector<rpc::NodeId> InterleaveDomains(const pb::Placement& placement, std::vector<rpc::NodeId> nodes);
+
 // Gives every shard a live primary and a live backup, and evens out the nodes' loads. The two are in distinct
 // failure domains, unless one has most nodes and `separates_all_copies` is false. It assumes that copies cost
 // nothing; ShardMoves makes them.

@@ -286,6 +286,15 @@ TEST(PlacementTest, FixesTheExclusionLimitAndReadsZeroAsTheDefault) {
   EXPECT_THROW(CheckSchema(custom_schema, version_1_schema), Error);
 }
 
+TEST(PlacementTest, RunsOfInterleavedNodesSpanTheFailureDomains) {
+  std::vector<pb::Member> members = CreateMembers(8, 1);
+  for (size_t node = 4; node < members.size(); ++node) members[node].set_failure_domain(node < 6 ? "b" : "c");
+  pb::Placement placement = CreatePlacement({.node_count = 8});
+  SetLiveMembers(placement, members);
+  EXPECT_EQ(InterleaveDomains(placement, {0, 1, 2, 3, 4, 5, 6, 7}),
+            (std::vector<rpc::NodeId>{0, 4, 6, 1, 2, 5, 7, 3}));
+}
+
 TEST(PlacementTest, AddsCopiesAsASingleNodeGetsPeers) {
   pb::Placement placement = CreatePlacement({.node_count = 1});
   SetLiveMembers(placement, CreateMembers(1, 1));

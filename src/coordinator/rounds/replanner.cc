@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "coordinator/placement/partition_owners.h"
+#include "coordinator/placement/placement.h"
 #include "engine/shard/size_estimates.h"
 #include "partition/planner.h"
 #include "segments/copy_rule.h"
@@ -170,7 +171,9 @@ bool Replanner::IsPlanDue() {
 }
 
 Task<Replanner::Sample> Replanner::TakeSample() {
-  Sample sample{ListEligibleNodes(state_.topology->GetPlacement()), state_.head.totals().item_count(),
+  // The groups are runs of these nodes. One within a single domain could not hold its own standby partitions.
+  const pb::Placement& placement = state_.topology->GetPlacement();
+  Sample sample{InterleaveDomains(placement, ListEligibleNodes(placement)), state_.head.totals().item_count(),
                 GetBallCount(state_.head)};
   const partition::SampleSizes sizes = partition::GetSampleSizes(term_.GetConfig().space, sample.nodes.size(),
                                                                  term_.GetTuning().max_sample_bytes);
@@ -210,7 +213,7 @@ Task<> Replanner::ComputePlan(Sample sample) {
   input.max_ball_copies = capacity_.ComputeMaxBallCopies();
   // The other half of the tolerance is for the error of the sample.
   input.max_node_row_count = capacity_.ComputeMaxPartitionRows(/*tolerance_share=*/0.5);
-  input.max_region_count = sample.max_region_count;
+  input.max_region_count = std::min(sample.max_region_count, capacity_.ComputeMaxRegionCount());
   may_plan_use_spare_memory_ = input.spare_memory_bytes > 0;
   std::vector<uint32_t> group_sizes;
   std::vector<segments::Section> sections(1);
