@@ -36,6 +36,12 @@ def insert_item(host, item_id, write_timeout_s=120):
         return call_with_retries(client.take_snapshot)["item_count"]
 
 
+def create_cluster(directory, host, *arguments):
+    """Stores item 1. The node then belongs to that cluster, and needs no majority of --metadata."""
+    with run_node(directory, host, *arguments):
+        insert_item(host, 1)
+
+
 def test_clusters_with_their_own_prefixes_stay_apart(start_member_cluster, tmp_path):
     (etcd,) = start_member_cluster(1, is_supervised=False)
     other_pairs = etcd.write_keys("/feeds/other-program", 1)

@@ -17,7 +17,7 @@ from tests.metadata.members import (
     start_members,
     wait_for_phase,
 )
-from tests.metadata.test_existing_etcd import insert_item, run_node
+from tests.metadata.test_existing_etcd import create_cluster, insert_item, run_node
 from tests.metadata.test_verification import load_members
 from tests.support.client import Client, call_with_retries, wait_until
 from tests.support.cluster import run_snapknn
@@ -37,8 +37,7 @@ def test_node_neither_witnesses_nor_follows_another_cluster(start_member_cluster
     kill_members(others)
     (member,) = start_member_cluster(1)
     (host,) = create_hosts(1)
-    with run_node(tmp_path, host, member.host):  # One address of two is no majority for a new node.
-        insert_item(host, 1)
+    create_cluster(tmp_path, host, member.host)
     with run_node(tmp_path, host, f"{member.host}:{CLIENT_PORT},{others[0].host}"):
         insert_item(host, 1)
         start_members(others[:2])
@@ -65,8 +64,7 @@ def test_majority_of_the_addresses_decides_the_cluster_of_a_node(
     members, (other_member,) = start_member_cluster(), start_member_cluster(1)
     host, other_host = create_hosts(2)
     if has_other_cluster:
-        with run_node(tmp_path, other_host, other_member.host):
-            insert_item(other_host, 100)
+        create_cluster(tmp_path, other_host, other_member.host)
     other_pairs = other_member.read_all()
     addresses = join_addresses([other_member.host, members[1].host, members[2].host])
     for item_count in (1, 2):  # The second time, the node's directory names its cluster.

@@ -8,12 +8,13 @@ from tests.metadata.members import (
     create_hosts,
     create_unsupervised_member,
 )
-from tests.metadata.test_existing_etcd import run_node
+from tests.metadata.test_existing_etcd import create_cluster, run_node
 from tests.support.client import Client, call_with_retries, wait_until
 
 
 def wait_for_second_member_state(directory, live_member, other_member, state):
     (host,) = create_hosts(1)
+    create_cluster(directory, host, live_member.host, "--metadata-prefix=feeds")
     hosts = f"{live_member.host}:{CLIENT_PORT},{other_member.host}"
     with (
         run_node(directory, host, hosts, "--metadata-prefix=feeds"),

@@ -18,7 +18,7 @@ from tests.metadata.members import (
     start_members,
     wait_for_phase,
 )
-from tests.metadata.test_existing_etcd import insert_item, run_node
+from tests.metadata.test_existing_etcd import create_cluster, insert_item, run_node
 from tests.metadata.test_verification import load_members
 from tests.support.client import wait_until
 
@@ -106,6 +106,7 @@ def test_writes_continue_after_a_delayed_witness_query(start_member_cluster, tmp
     members = sorted(start_member_cluster(), key=lambda member: f"{member.host}:")
     wait_for_phase(members)
     host, delayed_host = create_hosts(2)
+    create_cluster(tmp_path, host, members[0].host)
     # The node reaches only the first member, and later receives the query of the others from `delayed_host`.
     with run_node(tmp_path, host, f"{members[0].host}:{CLIENT_PORT},{delayed_host}"):
         insert_item(host, 1)
