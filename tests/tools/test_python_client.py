@@ -128,3 +128,15 @@ def test_snapshot_of_an_inspection_counts_as_seen(empty_cluster, client, call):
     assert client.min_snapshot < snapshot
     getattr(client, call[0])(*call[1:])
     assert client.min_snapshot == snapshot
+
+
+def test_missing_expire_time_is_refused_under_a_window(start_cluster):
+    time_ms = 4 * 10**12
+    with snapknn.Client(start_cluster(node_count=1, dimension=1, window_ms=60_000).endpoints) as client:
+        for times in ([time_ms, None], np.array([time_ms, "NaT"], "M8[ms]")):
+            with pytest.raises(snapknn.InvalidError, match=r"expire_times\[1\] is missing"):
+                client.upsert_items([1, 2], [[1], [2]], times)
+            with pytest.raises(snapknn.InvalidError, match=r"expire_times\[1\] is missing"):
+                client.write_atomically(item_ids=[1, 2], item_vectors=[[1], [2]], expire_times=times)
+        client.wait_until_visible(client.upsert_items([1, 2], [[1], [2]], [time_ms, snapknn.NEVER]))
+        assert [client.get_item(item_id).expire_time_ms for item_id in (1, 2)] == [time_ms, snapknn.NEVER]

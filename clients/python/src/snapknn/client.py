@@ -201,7 +201,8 @@ class Client:
         All rows are validated before the first is sent. They are sent in batches of up to 4 MiB, and a
         snapshot may contain only some of the batches. `on_progress` receives the row count of each durable
         batch. `expire_times` are Unix milliseconds, NEVER, aware datetimes or datetime64: one for each item,
-        or one for all. `labels` has a list of strings for each item. Without it, the items have none.
+        or one for all. Without them, the cluster's window applies; under a window, none may be missing.
+        `labels` has a list of strings for each item. Without it, the items have none.
         """
         section = self._sections.create_upsert("ITEMS", item_ids, item_vectors, expire_times)
         section = section.add_labels(labels, "labels")
@@ -548,7 +549,12 @@ class Client:
         # On Python 3.11, a cached_property would hold a lock during this request, which a fork inherits.
         if self._section_factory is None:
             status = self._get_recent_status()
-            self._section_factory = SectionFactory(status["dimension"], status["metric"], self._id_format)
+            self._section_factory = SectionFactory(
+                status["dimension"],
+                status["metric"],
+                self._id_format,
+                has_window=bool(status.get("window_ms")),
+            )
         return self._section_factory
 
     def _is_on_unix_time(self) -> bool:

@@ -38,13 +38,18 @@ def convert_time(value: object, name: str) -> int:
     return arrays.convert_integer(value, name, 0, _MAX_TIME_MS)
 
 
-def convert_expire_times(values: TimeValues, name: str, row_count: int) -> Times:
-    """Accepts what convert_time does, and NEVER or a missing value. A scalar applies to every row."""
+def convert_expire_times(values: TimeValues, name: str, row_count: int, *, has_window: bool = False) -> Times:
+    """Accepts what convert_time does, and NEVER. A scalar applies to every row.
+
+    A missing value means NEVER, but is refused with `has_window`, under which it may also mean the window.
+    """
     arrays.check_ordered(values, name)
     column = arrays.get_single_column(values)
     array = arrays.convert_column(column, name)
     if array.dtype.kind == "M":
         is_never = np.isnat(array)
+        if has_window and is_never.any():
+            raise _create_missing_time_error(f"{name}[{is_never.argmax()}]")
         if (arrays.is_frame_column(column) or hasattr(column, "tz")) and not is_never.all():
             # The conversion to datetime64 hides whether the column has a time zone, or only dates.
             row = int(is_never.argmin())
@@ -59,7 +64,7 @@ def convert_expire_times(values: TimeValues, name: str, row_count: int) -> Times
             accepts_floats = (
                 arrays.is_frame_column(column) and arrays.convert_array(column, name).itemsize == 8
             )
-            array = _convert_objects(array, name, accepts_floats=accepts_floats)
+            array = _convert_objects(array, name, accepts_floats=accepts_floats, has_window=has_window)
         if array.dtype.kind not in "iu" and array.size > 0:
             raise InvalidError(
                 f"{name} has dtype {array.dtype}; expected integer Unix milliseconds or datetime64"
@@ -105,15 +110,22 @@ def check_unit(expire_times: Times, name: str, is_on_unix_time: Callable[[], boo
         )
 
 
-def _convert_objects(array: NDArray[Any], name: str, *, accepts_floats: bool) -> Times:
+def _create_missing_time_error(name: str) -> InvalidError:
+    return InvalidError(
+        f"{name} is missing, and the cluster has a window: pass snapknn.NEVER for an item that never "
+        "expires, or send the item without expire_times to apply the window"
+    )
+
+
+def _convert_objects(array: NDArray[Any], name: str, *, accepts_floats: bool, has_window: bool) -> Times:
     def convert_object(row: int, value: Any) -> int:
         # pandas stores a column of integers as float64 if a value is missing.
         if accepts_floats and isinstance(value, float) and value.is_integer() and abs(value) < 2**53:
             value = int(value)
-        if isinstance(value, np.datetime64):
-            is_never = bool(np.isnat(value))
-        else:
-            is_never = arrays.is_missing(value) or (isinstance(value, int | np.integer) and value == NEVER)
+        is_missing = bool(np.isnat(value)) if isinstance(value, np.datetime64) else arrays.is_missing(value)
+        if is_missing and has_window:
+            raise _create_missing_time_error(f"{name}[{row}]")
+        is_never = is_missing or (isinstance(value, int | np.integer) and value == NEVER)
         return NEVER if is_never else convert_time(value, f"{name}[{row}]")
 
     return np.array([convert_object(row, value) for row, value in enumerate(array)], np.int64)

@@ -87,6 +87,7 @@ class SectionFactory:
     dimension: int
     metric: str
     id_format: IdFormat
+    has_window: bool = False
 
     def create_removal(self, keyword: str, ids: arrays.Values, name: str) -> Section:
         return Section(keyword, remove_duplicates(self.id_format.convert_ids(ids, name)))
@@ -105,9 +106,10 @@ class SectionFactory:
         vectors.check_vectors(matrix, ids, f"{prefix}_vectors", self.metric)
         if expire_times is None:
             return Section(keyword, ids, matrix)
-        return Section(
-            keyword, ids, matrix, times.convert_expire_times(expire_times, "expire_times", len(ids))
+        column = times.convert_expire_times(
+            expire_times, "expire_times", len(ids), has_window=self.has_window
         )
+        return Section(keyword, ids, matrix, column)
 
     def create_relabeling(
         self, id_values: arrays.Values, rows: labels.LabelRows, names: tuple[str, str]
