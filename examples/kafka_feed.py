@@ -30,9 +30,9 @@ import string
 import struct
 import time
 import urllib.parse
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Message, TopicPartition
@@ -62,12 +62,25 @@ EXPIRE_NAME_PATTERN = re.compile(
 SEPARATOR_TABLE = str.maketrans("", "", string.punctuation + string.whitespace)
 MAX_NAME_LENGTH = 200
 OFFSET_ERRORS = (KafkaError.OFFSET_OUT_OF_RANGE, KafkaError._AUTO_OFFSET_RESET)
-CONNECTION_ERRORS = (KafkaError._TIMED_OUT, KafkaError._TRANSPORT, KafkaError._ALL_BROKERS_DOWN)
+# A broker is unreachable, or a partition is between two leaders.
+RETRIABLE_ERRORS = (
+    *(KafkaError._TIMED_OUT, KafkaError._TRANSPORT, KafkaError._ALL_BROKERS_DOWN, KafkaError._RESOLVE),
+    *(KafkaError.REQUEST_TIMED_OUT, KafkaError.NETWORK_EXCEPTION, KafkaError.BROKER_NOT_AVAILABLE),
+    *(KafkaError.LEADER_NOT_AVAILABLE, KafkaError.NOT_LEADER_FOR_PARTITION, KafkaError.REPLICA_NOT_AVAILABLE),
+    *(KafkaError.FENCED_LEADER_EPOCH, KafkaError.UNKNOWN_LEADER_EPOCH, KafkaError.OFFSET_NOT_AVAILABLE),
+    KafkaError.KAFKA_STORAGE_ERROR,
+)
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
+READ_FIELDS = {  # By type, apart from the vectors.
+    "user": {"type", "id", "filter"},
+    "item": {"type", "id", "labels", "expire_time_ms"},
+    "takedown": {"type", "id"},
+}
 NEW_PREFIX_TEXT = "a new --source-prefix to consume the topic from its start"
 RECREATED_TEXT = f"so the topic has been recreated. Pass {NEW_PREFIX_TEXT}"
 
 Vector = NDArray[np.float32]
+Result = TypeVar("Result")
 
 
 class ConsumerError(Exception):
@@ -90,6 +103,7 @@ class Event(NamedTuple):
     expire_time_ms: int | None = None  # It is None unless the event inserts an item.
     tombstone_key: bytes | None = None  # Its ID may have leading zeros.
     label_json: bytes | None = None  # The labels of an item, or the filter of a user.
+    tombstone_timestamp: int | None = None
 
 
 class MessageRules(NamedTuple):
@@ -179,8 +193,10 @@ def parse_label_field(fields: dict[str, Any], rules: MessageRules) -> bytes | No
     name, convert = (
         ("filter", convert_filter) if fields["type"] == "user" else ("labels", convert_item_labels)
     )
-    if fields["type"] == "takedown" or fields.get(name) is None or name in rules.ignored_fields:
+    if fields["type"] == "takedown" or name not in fields or name in rules.ignored_fields:
         return None
+    if fields[name] is None:  # An item's message replaces its labels anyway.
+        return b"{}" if name == "filter" else None
     return convert(fields[name], name)
 
 
@@ -194,19 +210,35 @@ def take_vector_field(fields: dict[str, Any], model: str | None) -> Any:
     return values_by_model[model]
 
 
+@functools.lru_cache(maxsize=10_000)
+def report_unread_field(message_type: str, name: str) -> None:
+    """The cache limits this to one warning per field."""
+    logging.warning("the field %.200r of %s messages is not read", name, message_type)
+
+
 def parse_event(message: Message, rules: MessageRules) -> Event:
     """Raises ValueError, or RecursionError for deeply nested JSON, if `message` is invalid."""
     if message.value() is None:
         entity_type, _, id_text = (message.key() or b"").decode().partition(":")
         if entity_type not in ENTITY_TYPES.values():
             raise ValueError(f"the tombstone's key is {message.key()!r:.40}; expected user:ID or item:ID")
-        return Event(entity_type, parse_id(id_text), None, message.offset(), tombstone_key=message.key())
+        return Event(
+            entity_type,
+            parse_id(id_text),
+            None,
+            message.offset(),
+            tombstone_key=message.key(),
+            tombstone_timestamp=message.timestamp()[1],
+        )
     fields = json.loads(message.value())
     if not isinstance(fields, dict) or str(fields.get("type")) not in ENTITY_TYPES:
         raise ValueError("the value is not a JSON object whose type is user, item or takedown")
     values = take_vector_field(fields, rules.model)
     vector = None if fields["type"] == "takedown" else parse_vector(values, rules.dimension, rules.metric)
     time_ms = parse_expire_time(message, fields, rules) if fields["type"] == "item" else None
+    for name in fields.keys() - READ_FIELDS[fields["type"]]:
+        if name.lower() not in rules.ignored_fields:
+            report_unread_field(fields["type"], name[:MAX_NAME_LENGTH])
     return Event(
         ENTITY_TYPES[fields["type"]],
         parse_id(fields.get("id")),
@@ -287,12 +319,16 @@ def store_invalid_messages(path: Path, source_name: str, failures: list[tuple[Me
 
 
 def erase_invalid_messages(path: Path, source_name: str, tombstones: list[Event]) -> None:
-    """Overwrites the messages that precede a tombstone with their key, also under other source prefixes."""
+    """Overwrites the messages that precede a tombstone with their key, under any partition and prefix.
+
+    Offsets order the messages of the tombstone's own source, and timestamps those of any other.
+    """
     query = (
-        "SELECT fingerprint FROM invalid_messages WHERE key = :key AND source = :source AND offset < :offset"
+        "SELECT fingerprint FROM invalid_messages WHERE key = :key"
+        " AND CASE source WHEN :source THEN offset < :offset ELSE timestamp <= :timestamp END"
     )
     parameters = [
-        {"key": key, "source": source_name, "offset": event.offset}
+        {"key": key, "source": source_name, "offset": event.offset, "timestamp": event.tombstone_timestamp}
         for event in tombstones
         for key in {b"user:%d" % event.entity_id, event.tombstone_key}
     ]
@@ -382,8 +418,7 @@ class PartitionWriter:
         fingerprint = compute_fingerprint(first_message)
         # An earlier version of this program, or store_start_offsets, has stored such an offset.
         if offset > 0 and self.client.get_offset(self.fingerprint_source_name) == 0:
-            partition = TopicPartition(first_message.topic(), first_message.partition())
-            _, end_offset = consumer.get_watermark_offsets(partition)
+            _, end_offset = wait_for_offsets(consumer, first_message.topic(), first_message.partition())
             if end_offset < offset:
                 raise self.create_log_error(offset, f"the partition ends at offset {end_offset}")
             timestamp = max(time.time_ns() // 10**6, get_timestamp(first_message))
@@ -470,17 +505,66 @@ def list_partitions(consumer: Consumer, topic: str, brokers: list[str]) -> list[
     return list(metadata.partitions)
 
 
-def wait_for_partitions(consumer: Consumer, topic: str, brokers: list[str]) -> list[int]:
-    """Retries list_partitions until a broker answers. A new connection needs several replies."""
+def call_with_retries(function: Callable[[], Result], action: str) -> Result:
+    """Repeats `function` while it raises a retriable error. `action` completes the phrase "cannot ..."."""
     while True:
         try:
-            return list_partitions(consumer, topic, brokers)
+            return function()
         except KafkaException as exception:
             (error,) = exception.args
-            if error.code() not in CONNECTION_ERRORS:
-                raise ConsumerError(f"cannot list the partitions of {topic}: {error.str()}") from None
-            logging.warning("cannot list the partitions of %s, and will retry: %s", topic, error.str())
+            if error.code() not in RETRIABLE_ERRORS:
+                raise ConsumerError(f"cannot {action}: {error.str()}") from None
+            logging.warning("cannot %s, and will retry: %s", action, error.str())
             time.sleep(1)
+
+
+def wait_for_partitions(consumer: Consumer, topic: str, brokers: list[str]) -> list[int]:
+    """Retries list_partitions until a broker answers. A new connection needs several replies."""
+    return call_with_retries(
+        lambda: list_partitions(consumer, topic, brokers), f"list the partitions of {topic}"
+    )
+
+
+def wait_for_offsets(consumer: Consumer, topic: str, partition: int) -> tuple[int, int]:
+    """Returns the offset at which the partition starts, and that of its next message."""
+
+    def fetch_offsets() -> tuple[int, int]:
+        try:
+            offsets = consumer.get_watermark_offsets(TopicPartition(topic, partition), timeout=BROKER_TIMEOUT)
+        except KafkaException:
+            list_partitions(consumer, topic, [])  # Otherwise the next attempt may ask the same former leader.
+            raise
+        if offsets is None:
+            raise KafkaException(KafkaError(KafkaError._TIMED_OUT))
+        return offsets[0], offsets[1]
+
+    return call_with_retries(fetch_offsets, f"get the offsets of partition {partition} of {topic}")
+
+
+def verify_stored_offset(
+    client: snapknn.Client, consumer: Consumer, topic: str, partition: int, source_name: str, failure: str
+) -> None:
+    """Raises ConsumerError, which begins with `failure`, unless Kafka has the partition's stored offset."""
+    earlier_offset = client.get_offset(source_name)
+    start_offset, end_offset = wait_for_offsets(consumer, topic, partition)
+    offset = client.get_offset(source_name)  # Another consumer may have advanced it meanwhile.
+    if earlier_offset > end_offset:
+        raise ConsumerError(f"{failure}. The stored offset {offset} is beyond its end, {RECREATED_TEXT}")
+    if offset < start_offset:
+        raise ConsumerError(f"{failure}. Kafka lacks the stored offset {offset}: pass {NEW_PREFIX_TEXT}")
+
+
+def skip_empty_partition(
+    client: snapknn.Client, consumer: Consumer, topic: str, partition: int, source_name: str, end_offset: int
+) -> None:
+    """Handles a partition without any message before `end_offset`, which no PartitionWriter would verify."""
+    if client.get_offset(source_name) != end_offset:
+        failure = (
+            f"cannot read partition {partition} of {topic}: it has no message before offset {end_offset}"
+        )
+        verify_stored_offset(client, consumer, topic, partition, source_name, failure)
+        # Only transaction markers and aborted messages lie between, whose retention loses nothing.
+        advance_source(client, source_name, end_offset)
 
 
 def fetch_topic_id(brokers: list[str], topic: str, timeout: float) -> tuple[int, bool]:
@@ -538,15 +622,15 @@ def store_start_offsets(client: snapknn.Client, consumer: Consumer, topic: str, 
     marker_name = get_auxiliary_name("start", source_prefix)
     if client.get_offset(marker_name) == 0:
         for partition in wait_for_partitions(consumer, topic, []):
-            start_offset, _ = consumer.get_watermark_offsets(TopicPartition(topic, partition))
+            start_offset, _ = wait_for_offsets(consumer, topic, partition)
             initialize_source(client, f"{source_prefix}/{partition}", start_offset)
         initialize_source(client, marker_name, 1)
 
 
-def poll_batches(consumer: Consumer) -> tuple[dict[int, list[Message]], set[int]]:
-    """Returns the next messages by partition, and the partitions whose end the consumer has reached."""
+def poll_batches(consumer: Consumer) -> tuple[dict[int, list[Message]], dict[int, int]]:
+    """Returns the next messages by partition, and the end offsets that the consumer has reached."""
     batches: dict[int, list[Message]] = {}
-    ended_partitions: set[int] = set()
+    end_offsets: dict[int, int] = {}
     deadline = time.monotonic() + BATCH_TIMEOUT
     for _ in range(BATCH_SIZE):
         # After a seek, consume() of librdkafka 1.x would discard messages of the other partitions.
@@ -554,16 +638,19 @@ def poll_batches(consumer: Consumer) -> tuple[dict[int, list[Message]], set[int]
             break
         if error := message.error():
             if error.code() == KafkaError._PARTITION_EOF:
-                ended_partitions.add(message.partition())
+                end_offsets[message.partition()] = message.offset()
                 continue
             text = f"cannot read partition {message.partition()} of {message.topic()}: {error.str()}"
+            if error.code() in RETRIABLE_ERRORS:  # librdkafka repeats the request at the same offset.
+                logging.warning("%s; retrying", text)
+                continue
             raise (
                 OffsetError(text, message.partition())
                 if error.code() in OFFSET_ERRORS
                 else ConsumerError(text)
             )
         batches.setdefault(message.partition(), []).append(message)
-    return batches, ended_partitions
+    return batches, end_offsets
 
 
 def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None:
@@ -621,17 +708,20 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
                     return False
                 is_verification_due = topic_id == 0 and not pending_partitions
                 refresh_time = time.monotonic() + arguments.refresh_interval
-            batches, ended_partitions = poll_batches(consumer)
+            batches, end_offsets = poll_batches(consumer)
             if is_verification_due and (batches or any(writer.has_advanced() for writer in writers.values())):
                 return False
-            pending_partitions -= ended_partitions
+            pending_partitions -= end_offsets.keys()
+            for partition in end_offsets.keys() - writers.keys() - batches.keys():
+                source_name = f"{source_prefix}/{partition}"
+                skip_empty_partition(client, consumer, topic, partition, source_name, end_offsets[partition])
             for position in consumer.position([TopicPartition(topic, partition) for partition in writers]):
                 writer = writers[position.partition]
                 if messages := batches.pop(position.partition, []):
                     writer.ingest_messages(messages, max(position.offset, messages[-1].offset() + 1))
                 # Until a message or the end follows the seek, the position is still that of the verification.
                 elif position.offset > (writer.next_offset or 0) and (
-                    writer.next_offset is not None or position.partition in ended_partitions
+                    writer.next_offset is not None or position.partition in end_offsets
                 ):
                     writer.ingest_messages([], position.offset)
                 if writer.has_advanced():
@@ -654,12 +744,8 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
             has_timed_out = consume_until_verification(verify_topic_id(client, brokers, topic, source_prefix))
             progress_timeout = 2 * progress_timeout if has_timed_out else FIRST_PROGRESS_TIMEOUT
         except OffsetError as error:  # It is harmless if retention has deleted only applied messages.
-            offset = client.get_offset(f"{source_prefix}/{error.partition}")
-            start_offset, end_offset = consumer.get_watermark_offsets(TopicPartition(topic, error.partition))
-            if not start_offset <= offset <= end_offset:
-                raise ConsumerError(
-                    f"{error}. Kafka lacks the stored offset {offset}: pass {NEW_PREFIX_TEXT}"
-                ) from None
+            source_name = f"{source_prefix}/{error.partition}"
+            verify_stored_offset(client, consumer, topic, error.partition, source_name, str(error))
         partitions = refresh_partitions()
 
 
@@ -740,7 +826,7 @@ def main() -> None:
         action="append",
         default=[],
         metavar="PATH",
-        help="do not read labels, filter, or a field that has or contains an expire time name (repeatable)",
+        help="neither read nor report this field, even labels, filter or an expire time (repeatable)",
     )
     consume_command.add_argument(
         "--refresh-interval",

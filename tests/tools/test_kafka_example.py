@@ -96,6 +96,14 @@ class Feed:
         assert result.returncode == 1
         return result.stderr
 
+    def consume_in_process(self, topic, consumer_class, monkeypatch):
+        """Runs the example with `consumer_class` until it exits, and returns its exit status."""
+        monkeypatch.setattr(confluent_kafka, "Consumer", consumer_class)
+        monkeypatch.setattr(sys, "argv", ["", *self.build_arguments(topic)])
+        with pytest.raises(SystemExit) as exit_info:
+            runpy.run_path(str(COMMAND[1]), run_name="__main__")
+        return exit_info.value.code
+
     def list_items(self):
         self.client.take_snapshot()
         return [item_id for item_id in range(100) if self.client.get_item(item_id)]
@@ -306,6 +314,18 @@ def test_tombstone_erases_the_earlier_invalid_messages_of_its_user(feed, tmp_pat
     assert b"private" not in (tmp_path / "invalid-messages.sqlite").read_bytes()
 
 
+@pytest.mark.parametrize(("partition", "source_prefix"), [(1, "events"), (0, "second")])
+def test_tombstone_erases_the_earlier_invalid_messages_of_other_sources(feed, partition, source_prefix):
+    topic = Topic()
+    topic.produce_messages([(b"user:7", b"private")], timestamp=1000)
+    topic.produce_messages([(b"user:7", b"later")], timestamp=3000)
+    feed.consume_until(topic, 2)
+    topic = topic if source_prefix == "events" else Topic()
+    topic.produce_messages([(b"user:7", None)], partition=partition, timestamp=2000)
+    feed.consume_until(topic, 1, "--source-prefix", source_prefix, source_name=f"{source_prefix}/{partition}")
+    assert feed.read_invalid_messages() == [(1, b"user:7", b"later")]
+
+
 def test_invalid_message_is_not_skipped_until_it_is_stored(feed):
     topic = Topic()
     topic.produce_messages([(b"5", None)])
@@ -430,6 +450,39 @@ def test_retention_before_a_partitions_first_applied_message_is_reported(feed):
     feed.consume_until(topic, 9, "--source-prefix", "second", source_name="second/0")
 
 
+@pytest.mark.parametrize("is_takedown_applied", [False, True])
+def test_retention_that_empties_a_partition_is_checked(feed, monkeypatch, capsys, is_takedown_applied):
+    """The mock broker always retains a message, so the consumer's partition 0 only appears to start at 2."""
+    topic = Topic()
+    topic.produce_items([1])
+    feed.consume_until(topic, 1)
+    topic.produce_messages([("item:1", None)])
+    if is_takedown_applied:
+        feed.consume_until(topic, 2)
+
+    class EmptiedConsumer(confluent_kafka.Consumer):
+        has_reached_end = False
+
+        def assign(self, _partitions):
+            super().assign([confluent_kafka.TopicPartition("events", 0, 2)])
+
+        def get_watermark_offsets(self, _partition, **_):
+            return 2, 2
+
+        def position(self, partitions):
+            if self.has_reached_end:
+                raise SystemExit(0)
+            return super().position(partitions)
+
+        def poll(self, timeout):
+            message = super().poll(timeout)
+            self.has_reached_end |= message is not None
+            return message
+
+    assert feed.consume_in_process(topic, EmptiedConsumer, monkeypatch) == (0 if is_takedown_applied else 1)
+    assert ("Kafka lacks the stored offset 1" in capsys.readouterr().err) != is_takedown_applied
+
+
 def append_commit_marker(topic):
     """The mock broker writes no transaction markers, so this sends a control batch in a Produce request."""
     record = b"\0\0\0\x08" + struct.pack(">hh", 0, 1) + b"\x0c" + struct.pack(">hi", 0, 0) + b"\0"
@@ -459,6 +512,15 @@ def test_stored_offset_passes_a_transaction_marker_without_a_checkpoint(feed):
     feed.client.write_atomically(source=("events/0", 0, 1))
     append_commit_marker(topic)
     feed.consume_until(topic, 2)
+
+
+def test_stored_offset_passes_the_transaction_marker_of_a_partition_without_messages(feed):
+    topic = Topic()
+    append_commit_marker(topic)
+    feed.consume_until(topic, 1)
+    topic.produce_items([1])
+    feed.consume_until(topic, 2)
+    assert feed.list_items() == [1]
 
 
 def test_retention_of_applied_messages_during_a_refresh_is_no_error(feed, monkeypatch):
@@ -537,6 +599,15 @@ def test_only_the_name_of_an_unread_field_makes_an_item_invalid(feed):
     assert len(feed.read_invalid_messages()) == len(invalid)
 
 
+def test_each_unread_field_is_reported_once(feed, capfd):
+    topic = Topic()
+    fields = {"delete_at": 4 * 10**12, "caption": "a", "labels": ["de"]}
+    topic.produce_messages([(None, create_upsert("item", item_id)[1] | fields) for item_id in range(3)])
+    feed.consume_until(topic, 3, "--ignore-field", "caption")
+    warnings = [line for line in capfd.readouterr().err.splitlines() if "is not read" in line]
+    assert warnings == ["WARNING:root:the field 'delete_at' of item messages is not read"]
+
+
 def test_idle_consumer_reads_no_message_again(feed, monkeypatch):
     topic = Topic()
     topic.produce_items([1, 2, 3])
@@ -604,6 +675,29 @@ def test_start_waits_for_the_brokers_but_not_for_a_missing_topic(feed, monkeypat
     with pytest.raises(SystemExit, match="1"):
         runpy.run_path(str(COMMAND[1]), run_name="__main__")
     assert "error: cannot list the partitions of events: Broker: Unknown topic" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize("failing_call", ["get_watermark_offsets", "poll"])
+def test_change_of_a_leader_is_retried(feed, monkeypatch, failing_call):
+    topic = Topic()
+    topic.produce_items([1])
+    errors = {failing_call: confluent_kafka.KafkaError(confluent_kafka.KafkaError.NOT_LEADER_FOR_PARTITION)}
+
+    class FailingConsumer(confluent_kafka.Consumer):
+        def get_watermark_offsets(self, partition, **options):
+            if error := errors.pop("get_watermark_offsets", None):
+                raise confluent_kafka.KafkaException(error)
+            return super().get_watermark_offsets(partition, **options)
+
+        def poll(self, timeout):
+            if error := errors.pop("poll", None):
+                return types.SimpleNamespace(error=lambda: error, partition=lambda: 0, topic=lambda: "events")
+            if feed.client.get_offset("events/0") == 1:
+                raise SystemExit(0)
+            return super().poll(timeout)
+
+    assert feed.consume_in_process(topic, FailingConsumer, monkeypatch) == 0
+    assert (errors, feed.list_items()) == ({}, [1])
 
 
 def test_topic_id_timeout_doubles_only_after_a_timeout(monkeypatch):
@@ -775,3 +869,15 @@ def test_labels_and_filters(feed):
     topic.produce_messages([create_message("item", 3, labels="de")])
     feed.consume_until(topic, len(messages) + 1, "--ignore-field", "labels")
     assert feed.list_items() == [1, 2, 3]
+
+
+def test_null_clears_a_filter(feed):
+    topic, german = Topic(), {"any_of": [["de"]]}
+    messages = [create_upsert("user", user_id) for user_id in (1, 2, 3)]
+    topic.produce_messages([(key, value | {"filter": german}) for key, value in messages[:2]])
+    feed.consume_until(topic, 2)
+    topic.produce_messages([(None, messages[2][1] | {"filter": german}), messages[0]])
+    topic.produce_messages([(key, value | {"filter": None}) for key, value in messages[1:]])
+    feed.consume_until(topic, 6)
+    feed.client.take_snapshot()
+    assert [feed.client.get_user_filter(user_id) for user_id in (1, 2, 3)] == [german, {}, {}]
