@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "coordinator/log/load_runs.h"
 #include "coordinator/log/snapshot_history.h"
 #include "coordinator/membership/cluster_version.h"
 #include "coordinator/placement/placement.h"
@@ -31,7 +32,10 @@ Coordinator::Coordinator(const CoordinatorDependencies& dependencies, std::strin
       segment_client_(dependencies.segment_client),
       session_(dependencies.runtime, rpc_, metadata_, dependencies.revision_file, state_, head),
       term_(dependencies.runtime, dependencies.config, dependencies.tuning, session_),
-      membership_(term_, state_, phases_, previous) {
+      membership_(term_, state_, phases_, previous),
+      switches_(term_, state_, read_fence_,
+                {dependencies.switch_probe, std::bind_front(&Coordinator::HasAuthority, this),
+                 std::bind_front(&Coordinator::SpawnWork, this)}) {
   ParseMessage(head, state_.head);
   if (const std::string& name = previous.last_head.coordinator_name(); !name.empty()) {
     phases_.SetElectionCause(
@@ -58,6 +62,8 @@ Task<> Coordinator::LoadState() {
     if (state_.head.format_version() < 4 && state_.head.last_position() > 0)
       transaction.head.set_may_hold_replay(true);
     transaction.head.set_format_version(std::max(state_.head.format_version(), min_version));
+    if (!state_.head.has_last_unsourced_position())
+      transaction.head.set_last_unsourced_position(state_.head.last_position());
     transaction.head.mutable_revision()->set_term_nonce(term_.GetRuntime().GetRandom());
     pb::TermHistory term_history =
         state_.term_history.rows.empty() ? pb::TermHistory() : state_.term_history.rows.at(0);
@@ -120,6 +126,7 @@ Task<> Coordinator::RunTerm() {
   SpawnWork([this] { return down_nodes_.RunProbes(); });
   SpawnWork([this] { return reachability_.RunPings(); });
   SpawnWork([this] { return announcer_.AnnounceToAll(pb::TermAnnouncement::ELECTED); });
+  switches_.StartMonitor();
   co_await MonitorNodes();
 }
 
@@ -257,6 +264,15 @@ void Coordinator::RequireAuthority() const {
     throw Error(ErrorCode::kTryAgain, "too few nodes answer the coordinator as witnesses of its commits");
 }
 
+bool Coordinator::HasAuthority() const {
+  try {
+    RequireAuthority();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 void Coordinator::CheckHeartbeat(const pb::HeartbeatRequest& request) {
   if (request.revision().sequence() > 0 &&
       request.revision().cluster_id() != state_.head.revision().cluster_id()) {
@@ -289,6 +305,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   const bool is_new_process = previous == membership_.GetRecords().end() ||
                               previous->second.member.incarnation() != request.member().incarnation();
   membership_.RecordHeartbeat(request);
+  capacity_.GetOverheadEstimator().RecordProcess(request.member(), request.memory_overhead());
   const bool was_confirmed = is_confirmed_;
   // After a restart of all nodes, perhaps only the last coordinator has the newest revision, so it gets time
   // to send a heartbeat.
@@ -315,6 +332,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
     reply.set_is_restoring_copies(repair_.IsRestoringCopies(node));
   }
   reply.set_holds_share(recovery_.HoldsShare(request.member()));
+  *reply.mutable_memory_overhead() = capacity_.GetOverheadEstimator().GetOverhead(request.member().name());
   repair_.AddFullNodes(reply);
   if (const std::optional<rpc::NodeId> node = membership_.FindSuspectedNode())
     reply.set_suspected_node(*node);
@@ -395,6 +413,7 @@ Task<pb::ClusterStatus> Coordinator::GetStatus(pb::Empty) {
   RequireLease();
   pb::ClusterStatus status = status_.DescribeCluster();
   sequencer_.DescribeWrites(status);
+  switches_.DescribeSwitch(status);
   if (!state_.topology) co_return status;
   capacity_.DescribeHeadroom(sequencer_.GetBacklog(), status);
   domains_.DescribeDomains(status);
@@ -462,12 +481,16 @@ Task<pb::Empty> Coordinator::RunAdminAction(pb::AdminRequest request) {
     co_await read_fence_.SetReads(request);
   } else if (request.has_lock_switch()) {
     co_await read_fence_.LockSwitch(request.lock_switch());
+  } else if (request.has_switch_step()) {
+    co_await switches_.RunStep(request.switch_step());
+  } else if (request.has_start_load()) {
+    co_await term_.CommitTransaction(
+        [&](Transaction& transaction) { StartLoadRun(state_, request.start_load(), transaction); });
   } else if (request.has_advance()) {
     co_await AdvanceCounters(request.advance());
   } else if (request.has_finalize_upgrade()) {
     co_await term_.CommitTransaction([&](Transaction& transaction) {
       FinalizeUpgrade(membership_, rpc_.GetVersionGate().GetSupportedVersions(), transaction.head);
-      capacity_.RequireHeadroomForVersion(transaction.head.format_version(), sequencer_.GetBacklog());
     });
   } else if (request.has_replan()) {
     replanner_.RequestPlan();

@@ -142,6 +142,8 @@ pb::HeartbeatRequest CoordinatorLink::CreateHeartbeat() {
   *heartbeat_.mutable_revision() = revision_file_.GetRevision();
   heartbeat_.set_sequence(heartbeat_.sequence() + 1);
   heartbeat_.set_unix_time_ms(runtime_.GetUnixTimeMs());
+  heartbeat_.clear_min_send_time_ns();
+  if (coordinator_clock_reading_) heartbeat_.set_min_send_time_ns(CreateFence(now).deadline_ns());
   // The interval follows the coordinator's failure timeout, which may be far longer than this node's.
   heartbeat_.set_is_missing_replies(now - last_reply_time_ > std::max(failure_timeout_, 5 * interval_));
   heartbeat_.set_corrupt_segment_count(store_.GetCorruptSegmentCount());
@@ -156,15 +158,11 @@ Task<> CoordinatorLink::SendHeartbeat() {
   const Duration send_time = runtime_.GetMonotonicTime();
   const uint64_t coordinator_incarnation = coordinator_.incarnation;
   const pb::HeartbeatRequest heartbeat = CreateHeartbeat();
-  // A coordinator of release 0.6 ignores the setting.
-  if (engine_.GetTopology())
-    coordinator::CheckShardHash(heartbeat.schema(), engine_.GetTopology()->GetPlacement().schema());
   const SharedBytes request = ShareBytes(heartbeat.SerializeAsString());
   Result<std::string> bytes =
       co_await CatchError(SendCall(rpc::Method::kHeartbeat, request, {failure_timeout_ / 3}));
   load_meter_.RecordRoundTrip(runtime_.GetMonotonicTime() - send_time);
   const auto reply = ParseMessage<pb::HeartbeatReply>(bytes.GetValue());
-  RequireModelSupport(config_, reply.publication().cluster_version());
   engine_.ObservePublication(reply.publication());
   if (reply.has_suspected_node()) engine_.SuspectNode(reply.suspected_node());
   election_failure_.clear();
@@ -175,6 +173,7 @@ Task<> CoordinatorLink::SendHeartbeat() {
   evacuation_refusal_ = reply.evacuation_refusal();
   accepted_heartbeat_time_ = send_time;
   heartbeat_.set_is_restoring_copies(reply.is_restoring_copies());
+  *heartbeat_.mutable_memory_overhead() = reply.memory_overhead();
   has_held_share_ |= reply.holds_share();
   *heartbeat_.mutable_fault() = reply.fault();
   if (!GetDiskQuarantineCause().empty()) changed_.NotifyAll();

@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "coordinator/models/resource_model.h"
 #include "coordinator/placement/partition_owners.h"
-#include "rpc/topology.h"
 
 namespace snapknn::coordinator {
 namespace {
@@ -179,14 +178,11 @@ void CheckShardHash(const pb::Schema& given, const pb::Schema& stored) {
               GetShardHashName(static_cast<ShardHash>(stored.shard_hash())));
 }
 
-pb::Placement CreatePlacement(const ClusterConfig& config, uint32_t cluster_version) {
+pb::Placement CreatePlacement(const ClusterConfig& config) {
   pb::Placement placement;
   pb::Schema& schema = *placement.mutable_schema() = CreateSchema(config);
-  if (cluster_version < kClusterVersion8) {
-    schema.clear_shard_hash();
-  } else if (!schema.has_shard_hash()) {
+  if (!schema.has_shard_hash())
     schema.set_shard_hash(static_cast<uint32_t>(GetDefaultShardHash(schema.shard_count())));
-  }
   placement.mutable_primaries()->Resize(static_cast<int>(schema.shard_count()), rpc::kNoNode);
   placement.mutable_backups()->Resize(static_cast<int>(schema.shard_count()), rpc::kNoNode);
   return placement;
@@ -252,6 +248,15 @@ void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& pla
   }
   for (const int node : std::span(nodes).first(best_count))
     placement.mutable_members(node)->set_lacks_memory(true);
+}
+
+bool CanSpareCoordinator(const pb::Placement& placement, rpc::NodeId node) {
+  // In a smaller cluster, the coordinator's state costs less capacity than its share.
+  constexpr int kMinOtherHolderCount = 8;
+  if (std::cmp_greater_equal(node, placement.members_size())) return false;
+  const pb::Member& member = placement.members(static_cast<int>(node));
+  return member.incarnation() != 0 && !member.is_draining() &&
+         std::ranges::count_if(placement.members(), IsEligible) - IsEligible(member) >= kMinOtherHolderCount;
 }
 
 // A small holder limits the memory capacity, which only the backups justify.

@@ -17,6 +17,18 @@ constexpr double kMaxFillWithOwnImages = 0.7;
 constexpr Duration kSettlingTime = 3s;
 // A job of a rewrite produces this many sections.
 constexpr size_t kSectionsPerJob = 4;
+constexpr Duration kMergeRetryDelay = 1min;
+// The node's required memory reflects freed memory within this time.
+constexpr Duration kMemoryReleaseDelay = 1s;
+
+// Includes all temporary tags, which only merges have.
+uint64_t EstimateMergeBytes(const RegionPartitions& region, Space space) {
+  uint64_t byte_count =
+      region.CountRows() * partition::GetIndexRowBytes(space) + index::Tag::GetTemporaryBytes();
+  for (const PartitionIndexes& indexes : region.GetIndexes())
+    byte_count += indexes.GetItems().GetLabelBytes();
+  return byte_count;
+}
 
 void DescribeRows(ImageBase& base, const RegionPartitions& region, std::span<const uint32_t> shards) {
   base.row_count = region.CountRows();
@@ -94,6 +106,11 @@ void ImageManager::DetectBulkChange() {
 
 bool ImageManager::IsOutdatedFor(const PartitionImage& image, Duration duration) const {
   return image.GetOutdatedTime() && runtime_.GetMonotonicTime() - *image.GetOutdatedTime() >= duration;
+}
+
+// This period is shorter than that of the rewrites for erasure, so each of those refits.
+bool ImageManager::IsBallRefitDue(Duration fit_time) const {
+  return runtime_.GetMonotonicTime() - fit_time >= config_.erase_timeout / 8;
 }
 
 void ImageManager::DropUnusableImages() {
@@ -178,9 +195,26 @@ bool ImageManager::HasMemoryFor(uint64_t row_count) const {
              kMaxMemoryFraction * usage.memory_limit_bytes;
 }
 
+uint64_t ImageManager::GetMergeMemoryBytes() const {
+  if (runtime_.GetMonotonicTime() >= merge_memory_end_time_) return 0;
+  const uint64_t required_bytes = runtime_.GetResourceUsage().required_memory_bytes;
+  return std::min(max_merge_bytes_, required_bytes - std::min(required_bytes, memory_bytes_before_merge_));
+}
+
+bool ImageManager::CanContinueMerge() {
+  if (merged_id_ && !HasMemoryFor(0)) {
+    CountProbe("standby_merge_postponed");
+    merged_id_.reset();
+    merge_retry_time_ = runtime_.GetMonotonicTime() + kMergeRetryDelay;
+    spdlog::info("the merge of a standby image is postponed, because the node needs its memory");
+  }
+  return merged_id_.has_value();
+}
+
 bool ImageManager::IsMergeDue(const PartitionImage& image) const {
   const ImageDescriptor& descriptor = image.GetDescriptor();
-  if (descriptor.is_own || runtime_.GetMonotonicTime() < retry_time_) return false;
+  if (descriptor.is_own || runtime_.GetMonotonicTime() < std::max(retry_time_, merge_retry_time_))
+    return false;
   size_t based_count = 0;
   for (const auto& [shard, partition] : descriptor.partitions) {
     if (!partition.is_complete) return false;
@@ -333,6 +367,9 @@ Task<> ImageManager::AppendSections(uint64_t id, ImageBase& base, std::vector<st
 // The merge works on a private copy, so only its start and its end need the state lock.
 Task<> ImageManager::MergeStandbyImage(uint64_t id) {
   ImageBase base;
+  bool refits_balls = false;
+  // Without a refit, the new base keeps the fit of the old one.
+  std::optional<Duration> outdated_time;
   co_await RunBetweenRounds([&]() -> Task<> {
     const auto image = images_.find(id);
     if (image == images_.end() || !IsMergeDue(image->second)) co_return;
@@ -342,6 +379,14 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
                                              dependencies_.row_cache, tuning_.index);
     base = image->second.StartLog();
     merged_id_ = id;
+    const uint64_t previous_merge_bytes = GetMergeMemoryBytes();
+    const uint64_t required_bytes = runtime_.GetResourceUsage().required_memory_bytes;
+    memory_bytes_before_merge_ = required_bytes - std::min(required_bytes, previous_merge_bytes);
+    max_merge_bytes_ = std::max<uint64_t>(
+        previous_merge_bytes, image->second.EstimateRowCount() * partition::GetIndexRowBytes(config_.space));
+    merge_memory_end_time_ = Duration::max();
+    outdated_time = image->second.GetOutdatedTime();
+    refits_balls = outdated_time && IsBallRefitDue(*outdated_time);
   });
   if (!merge_) co_return;
 
@@ -350,11 +395,18 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
   bool is_replayed = false;
   const auto replay_and_write = [&]() -> Task<> {
     co_await context_.directory.WaitForQueue(0, kNoTimeout);
-    while (merged_id_ && !is_replayed)
-      co_await RunJob(runtime_, Pool::kBackground, [&] { is_replayed = merge_->RunStep(false, runner); });
+    while (!is_replayed && CanContinueMerge()) {
+      uint64_t merge_bytes = 0;
+      co_await RunJob(runtime_, Pool::kBackground, [&] {
+        const index::Tag::TemporaryScope scope;
+        is_replayed = merge_->RunStep(false, runner);
+        merge_bytes = EstimateMergeBytes(merge_->GetPartitions(), config_.space);
+      });
+      max_merge_bytes_ = std::max(max_merge_bytes_, merge_bytes);
+    }
     RegionPartitions& region = merge_->GetPartitions();
-    if (is_replayed) region.StartImage(tuning_.image_section_bytes);
-    while (merged_id_ && !region.GetImageWriter()->IsFinished()) {
+    if (is_replayed) region.StartImage(tuning_.image_section_bytes, refits_balls);
+    while (CanContinueMerge() && !region.GetImageWriter()->IsFinished()) {
       std::vector<std::string> sections;
       co_await RunJob(runtime_, Pool::kBackground, [&] {
         sections = region.GetImageWriter()->WriteSections(kSectionsPerJob * tuning_.image_section_bytes,
@@ -363,9 +415,11 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
       co_await AppendSections(id, base, std::move(sections));
     }
     DescribeRows(base, region, merge_->GetShards());
+    if (merged_id_ && !region.GetImageWriter()->HasOutdatedBallFit()) outdated_time.reset();
   };
   const std::optional<Error> error = co_await CatchError(replay_and_write());
   co_await RunJob(runtime_, Pool::kBackground, [&] { merge_.reset(); });
+  merge_memory_end_time_ = runtime_.GetMonotonicTime() + kMemoryReleaseDelay;
 
   co_await dependencies_.state_lock.RunExclusively(StateLock::Priority::kBackground, [&]() -> Task<> {
     if (!std::exchange(merged_id_, std::nullopt)) co_return;
@@ -378,7 +432,7 @@ Task<> ImageManager::MergeStandbyImage(uint64_t id) {
     spdlog::info("merged a standby image of {} rows in {} ms", base.row_count,
                  (runtime_.GetMonotonicTime() - start_time) / 1ms);
     UpdateClocks();
-    images_.at(id).ReplaceBase(std::move(base));
+    images_.at(id).ReplaceBase(std::move(base), outdated_time);
     unfinished_base_.reset();
   });
 }
@@ -392,12 +446,16 @@ Task<> ImageManager::WriteOwnImage(BatchTarget key) {
   ParallelRunner& runner = runtime_.GetParallelRunner();
   bool has_started = false;
   bool has_ended = false;
+  Duration fit_time = start_time;
   std::vector<std::string> sections;
   const auto write_sections = [&]() -> Task<> {
     RegionPartitions* region = dependencies_.member->FindRegion(key);
     if (region != nullptr && !std::exchange(has_started, true) && dependencies_.member->IsComplete() &&
-        !region->HasHiddenRows() && !region->HasUnmergedRows())
-      region->StartImage(tuning_.image_section_bytes);
+        !region->HasHiddenRows() && !region->HasUnmergedRows()) {
+      const bool refits_balls = !region->GetBallFitTime() || IsBallRefitDue(*region->GetBallFitTime());
+      if (!refits_balls) fit_time = *region->GetBallFitTime();
+      region->StartImage(tuning_.image_section_bytes, refits_balls);
+    }
     index::IndexImageWriter* writer = region == nullptr ? nullptr : region->GetImageWriter();
     has_ended = writer == nullptr || !topology_ || dependencies_.member->HasLostRows();
     if (has_ended) co_return;
@@ -420,10 +478,11 @@ Task<> ImageManager::WriteOwnImage(BatchTarget key) {
     DropImagesIf([&](const PartitionImage& image) {
       return image.GetDescriptor().is_own && FindRegion(image.GetDescriptor()) == region;
     });
-    PartitionImage& image =
-        images_.try_emplace(id, context_, id, descriptor, committed_round_, writer->HasRewrittenBalls())
-            .first->second;
-    if (writer->HasRewrittenBalls()) image.SetOutdatedTime(start_time);
+    std::optional<Duration> outdated_time;
+    if (writer->HasRewrittenBalls()) outdated_time = start_time;
+    if (writer->HasOutdatedBallFit()) outdated_time = fit_time;
+    images_.try_emplace(id, context_, id, descriptor, committed_round_, outdated_time);
+    region->SetBallFitTime(fit_time);
     unfinished_base_.reset();
     CountProbe("own_image_written");
     spdlog::info("wrote an image of {} rows of region {} in {} ms", descriptor.base.row_count, key.region,

@@ -2,12 +2,14 @@
 
 #include <absl/container/inlined_vector.h>
 #include <absl/strings/ascii.h>
+#include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
 
 #include "protocol/history_limits.h"
 #include "protocol/label_json.h"
 #include "protocol/read_setting.h"
+#include "protocol/switch_outcome.h"
 #include "protocol/write_request.h"
 
 namespace snapknn::server {
@@ -111,6 +113,16 @@ std::string TakeLockOwner(OptionReader& reader) {
               TruncateText(owner), kMaxOwnerBytes);
 }
 
+pb::SwitchStep ParseSwitchStep(const std::string& json) {
+  constexpr size_t kMaxStepBytes = 2 * kMaxSwitchAuthorityBytes;
+  pb::SwitchStep step;
+  if (json.size() > kMaxStepBytes || !google::protobuf::util::JsonStringToMessage(json, &step).ok()) {
+    throw Error(ErrorCode::kInvalid, "SWITCH is '{}', but must be a step in JSON of at most {} bytes",
+                TruncateText(json), kMaxStepBytes);
+  }
+  return step;
+}
+
 std::string ParseSearchFilter(std::string_view json) {
   try {
     return ParseLabelJson(LabelKind::kFilter, json);
@@ -170,10 +182,18 @@ pb::WriteRequest ParseWrite(Arguments arguments) {
       request.set_model(reader.TakeValue());
     } else if (reader.Accept("INITIALLOAD")) {
       request.set_is_initial_load(true);
+    } else if (reader.Accept("LOAD")) {
+      pb::WriteRequest::Load& load = *request.mutable_load();
+      load.set_run_id(reader.TakeNumber());
+      if (reader.Accept("PARTIAL")) {
+        load.set_restore_stage(pb::WriteRequest::Load::PARTIAL);
+      } else if (reader.Accept("COMPLETE")) {
+        load.set_restore_stage(pb::WriteRequest::Load::COMPLETE);
+      }
     } else if (!blobs.AcceptFormat()) {
       reader.RejectNext(
           "REQUEST, FORMAT, ITEMS, EXPIREAT, LABELS, UPDATEITEMS, RELABEL, EXPIRE, USERS, FILTERS, DELUSERS, "
-          "EXCLUDE, SOURCE, MODEL or INITIALLOAD");
+          "EXCLUDE, SOURCE, MODEL, LOAD or INITIALLOAD");
     }
   }
   blobs.DecodeBlobs();
@@ -356,13 +376,30 @@ ExportArguments ParseExport(Arguments arguments) {
       request.set_with_lists(true);
     } else if (reader.Accept("ITEMS")) {
       request.set_with_items(true);
+    } else if (reader.Accept("WITHLABELS")) {
+      request.set_with_labels(true);
     } else if (reader.Accept("CURSOR")) {
       request.set_cursor(reader.TakeNumber(0, UINT32_MAX));
     } else {
-      reader.RejectNext("USERS, LISTS, ITEMS or CURSOR");
+      reader.RejectNext("USERS, LISTS, ITEMS, WITHLABELS or CURSOR");
     }
   }
   return {pin, request};
+}
+
+pb::AdminRequest ParseLoad(Arguments arguments) {
+  constexpr size_t kMaxKeyCount = 3;
+  if (arguments.size() < 3 || arguments.size() > 2 + kMaxKeyCount) {
+    throw Error(ErrorCode::kInvalid,
+                "KNN.LOAD has {} arguments, but takes run_id, known_run_count and 1 to {} keys",
+                arguments.size(), kMaxKeyCount);
+  }
+  pb::AdminRequest request;
+  pb::AdminRequest::StartLoad& load = *request.mutable_start_load();
+  load.set_run_id(ParseNumber("run_id", arguments[0]));
+  load.set_known_run_count(ParseNumber("known_run_count", arguments[1]));
+  for (const std::string& key : arguments.subspan(2)) load.add_keys(ParseNumber("a key", key));
+  return request;
 }
 
 pb::AdminRequest ParseAdmin(Arguments arguments) {
@@ -389,6 +426,7 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
       *request.mutable_reads() =
           ParseReadSetting(reader.Accept("MOVED") ? "MOVED " + reader.TakeValue() : reader.TakeValue());
       if (reader.Accept("OWNER")) request.set_switch_owner(TakeLockOwner(reader));
+      request.set_forces_reads(reader.Accept("FORCE"));
     } else {
       if (!reader.Accept("SNAPSHOT-INTERVAL")) reader.RejectNext("SNAPSHOT-INTERVAL or READS");
       request.set_snapshot_interval_ms(reader.TakeNumber(0, kMaxReplyInteger));
@@ -396,6 +434,8 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   } else if (reader.Accept("LOCK-SWITCH")) {
     request.mutable_lock_switch()->set_expected_owner(TakeLockOwner(reader));
     request.mutable_lock_switch()->set_owner(TakeLockOwner(reader));
+  } else if (reader.Accept("SWITCH")) {
+    *request.mutable_switch_step() = ParseSwitchStep(reader.TakeValue());
   } else if (reader.Accept("ADVANCE")) {
     pb::AdminRequest::Advance& advance = *request.mutable_advance();
     if (reader.Accept("POSITION")) advance.set_position(reader.TakeNumber());
@@ -406,7 +446,7 @@ pb::AdminRequest ParseAdmin(Arguments arguments) {
   if (reader.HasMore() || request.action_case() == pb::AdminRequest::ACTION_NOT_SET) {
     reader.RejectNext(
         "DRAIN name [COPIES n], UNDRAIN name, REPLAN, FINALIZE, SET SNAPSHOT-INTERVAL ms, SET READS value "
-        "[OWNER owner], LOCK-SWITCH expected_owner owner, or ADVANCE "
+        "[FORCE], SWITCH step, or ADVANCE "
         "[POSITION p] [SNAPSHOT n] [TIME ms]");
   }
   return request;

@@ -22,6 +22,12 @@ constexpr RespParser::Limits kAnonymousLimits{16, 16 << 10};
 
 bool EndsTransaction(std::string_view name) { return IsKeyword(name, "EXEC") || IsKeyword(name, "DISCARD"); }
 
+// Some clients follow MOVED only in the mode "cluster", and read the mode again every minute. So a node that
+// has yet to learn its shard hash reports the mode of the default one.
+const char* GetRedisMode(const node::Service& service) {
+  return service.GetShardHash() == ShardHash::kSplitMix64 ? "standalone" : "cluster";
+}
+
 }  // namespace
 
 void RespConnection::RequireArgumentCount(std::string_view command, Arguments arguments, size_t minimum,
@@ -32,11 +38,12 @@ void RespConnection::RequireArgumentCount(std::string_view command, Arguments ar
   }
 }
 
-void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket) {
+void RespConnection::AcceptClient(FrontEnd& front_end, net::TcpSocket socket, Port port) {
   net::SetKeepAlive(socket, 60s);
   net::LimitUnsentBytes(socket);
   const auto connection =
       std::make_shared<RespConnection>(front_end, front_end.arrival_clock.GetBacklogArrivalTime(socket));
+  connection->port_ = port;
   if (const std::optional<Error>& refusal = connection->slot_.GetRefusal()) {
     connection->ReplyError(*refusal);
     connection->CloseAfterReplies();
@@ -344,20 +351,36 @@ std::span<const RespConnection::Command> RespConnection::GetCommands() {
   using Self = RespConnection;
   static constexpr auto kCommands = std::to_array<Command>({
       // The search is linear, so the most frequent commands come first.
-      {"KNN.GET", Role::kRead, &Self::RunGet},         {"GET", Role::kRead, &Self::RunKeyGet},
-      {"MGET", Role::kRead, &Self::RunMultiGet},       {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
-      {"KNN.SEARCH", Role::kRead, &Self::RunSearch},   {"KNN.CHANGES", Role::kRead, &Self::RunChanges},
-      {"KNN.OFFSET", Role::kRead, &Self::RunOffset},   {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},
-      {"KNN.INFO", Role::kRead, &Self::RunRecord},     {"KNN.STATUS", Role::kRead, &Self::RunStatus},
-      {"KNN.NODES", Role::kRead, &Self::RunNodes},     {"KNN.ITEM", Role::kRead, &Self::RunItem},
-      {"KNN.USER", Role::kRead, &Self::RunUser},       {"KNN.EXPORT", Role::kAdmin, &Self::RunExport},
-      {"KNN.ADMIN", Role::kAdmin, &Self::RunAdmin},    {"PING", Role::kRead, &Self::RunPing},
-      {"ECHO", Role::kRead, &Self::RunEcho},           {"SELECT", Role::kRead, &Self::RunSelect},
-      {"INFO", Role::kRead, &Self::RunInfo},           {"CLIENT", Role::kRead, &Self::RunClient},
-      {"MULTI", Role::kNone, &Self::RunMulti},         {"QUIT", Role::kNone, &Self::RunQuit},
-      {"AUTH", Role::kNone, &Self::RunAuth},           {"HELLO", Role::kNone, &Self::RunHello},
-      {"KNN.HISTORY", Role::kRead, &Self::RunHistory}, {"CLUSTER", Role::kRead, &Self::RunCluster},
-      {"COMMAND", Role::kRead, &Self::RunCommandList}, {"READONLY", Role::kRead, &Self::RunReadOnly},
+      {"KNN.GET", Role::kRead, &Self::RunGet},
+      {"GET", Role::kRead, &Self::RunKeyGet},
+      {"MGET", Role::kRead, &Self::RunMultiGet},
+      {"KNN.WRITE", Role::kWrite, &Self::RunWrite},
+      {"KNN.SEARCH", Role::kRead, &Self::RunSearch},
+      {"KNN.CHANGES", Role::kRead, &Self::RunChanges},
+      {"KNN.OFFSET", Role::kRead, &Self::RunOffset},
+      {"KNN.SNAPSHOT", Role::kWrite, &Self::RunSnapshot},
+      {"KNN.INFO", Role::kRead, &Self::RunRecord},
+      {"KNN.STATUS", Role::kRead, &Self::RunStatus},
+      {"KNN.NODES", Role::kRead, &Self::RunNodes},
+      {"KNN.ITEM", Role::kRead, &Self::RunItem},
+      {"KNN.USER", Role::kRead, &Self::RunUser},
+      {"KNN.EXPORT", Role::kAdmin, &Self::RunExport},
+      {"KNN.ADMIN", Role::kAdmin, &Self::RunAdmin},
+      {"PING", Role::kRead, &Self::RunPing},
+      {"ECHO", Role::kRead, &Self::RunEcho},
+      {"SELECT", Role::kRead, &Self::RunSelect},
+      {"INFO", Role::kRead, &Self::RunInfo},
+      {"CLIENT", Role::kRead, &Self::RunClient},
+      {"MULTI", Role::kNone, &Self::RunMulti},
+      {"QUIT", Role::kNone, &Self::RunQuit},
+      {"AUTH", Role::kNone, &Self::RunAuth},
+      {"HELLO", Role::kNone, &Self::RunHello},
+      {"KNN.HISTORY", Role::kRead, &Self::RunHistory},
+      {"CLUSTER", Role::kRead, &Self::RunCluster},
+      {"COMMAND", Role::kRead, &Self::RunCommandList},
+      {"READONLY", Role::kRead, &Self::RunReadOnly},
+      {"KNN.SWITCH", Role::kNone, &Self::RunSwitchQuery},
+      {"KNN.LOAD", Role::kWrite, &Self::RunLoad},
   });
   return kCommands;
 }
@@ -397,6 +420,15 @@ void RespConnection::RunCommand(std::vector<std::string>& arguments) {
                           : fmt::format("NOPERM {} needs the role {}, but this connection has {}",
                                         command->name, GetRoleName(command->role), GetRoleName(role_)));
   }
+  if (port_ == Port::kReadOnly && command->role > Role::kRead) {
+    return ReplyError(
+        Error(ErrorCode::kInvalid,
+              "{} is refused on the read-only port, to which a switch redirects readers: send it "
+              "with a standalone client to the cluster that it is meant for",
+              command->name));
+  }
+  if (!checks_cluster_id_ && command->role != Role::kNone && command->name != "CLIENT")
+    checks_cluster_id_ = name == "INFO" && arguments.size() == 1;
   try {
     (this->*command->run)(Arguments(arguments).subspan(1));
   } catch (const Error& error) {
@@ -429,9 +461,10 @@ void RespConnection::RunSelect(Arguments arguments) {
 void RespConnection::RunInfo(Arguments) {
   const ClusterConfig& config = front_end_.service.GetConfig();
   std::string text = fmt::format(
-      "# Server\r\nredis_version:7.0.0\r\nredis_mode:standalone\r\nserver_name:snapknn\r\nloading:0\r\n"
+      "# Server\r\nredis_version:7.0.0\r\nredis_mode:{}\r\nserver_name:snapknn\r\nloading:0\r\n"
       "role:master\r\nconnected_clients:{}\r\ndimension:{}\r\nk:{}\r\nmetric:{}\r\n",
-      front_end_.connection_count, config.space.dimension, config.k, GetMetricName(config.space.metric));
+      GetRedisMode(front_end_.service), front_end_.connection_count, config.space.dimension, config.k,
+      GetMetricName(config.space.metric));
   if (!config.model.empty()) text += fmt::format("model:{}\r\n", config.model);
   if (const uint64_t cluster_id = front_end_.service.GetClusterId(); cluster_id != 0)
     text += fmt::format("cluster_id:{:016x}\r\n", cluster_id);
@@ -474,22 +507,21 @@ void RespConnection::RunHello(Arguments arguments) {
   }
   if (role == Role::kNone) return ReplyError("NOAUTH HELLO needs AUTH username password");
   // Earlier replies keep the earlier version.
-  StartInOrder(Kind::kExclusive,
-               [this, role, is_resp3 = arguments.empty() ? is_resp3_ : arguments[0] == "3"] {
-                 SetRole(role);
-                 is_resp3_ = is_resp3;
-                 Reply([&](RespWriter& writer) {
-                   writer.BeginMap(7);
-                   for (const char* text : {"server", "snapknn", "version", "7.0.0", "proto"})
-                     writer.WriteBulk(text);
-                   writer.WriteInteger(is_resp3 ? 3 : 2);
-                   writer.WriteBulk("id");
-                   writer.WriteInteger(0);
-                   for (const char* text : {"mode", "standalone", "role", "master", "modules"})
-                     writer.WriteBulk(text);
-                   writer.BeginArray(0);
-                 });
-               });
+  StartInOrder(
+      Kind::kExclusive, [this, role, is_resp3 = arguments.empty() ? is_resp3_ : arguments[0] == "3"] {
+        SetRole(role);
+        is_resp3_ = is_resp3;
+        Reply([&](RespWriter& writer) {
+          writer.BeginMap(7);
+          for (const char* text : {"server", "snapknn", "version", "7.0.0", "proto"}) writer.WriteBulk(text);
+          writer.WriteInteger(is_resp3 ? 3 : 2);
+          writer.WriteBulk("id");
+          writer.WriteInteger(0);
+          for (const char* text : {"mode", GetRedisMode(front_end_.service), "role", "master", "modules"})
+            writer.WriteBulk(text);
+          writer.BeginArray(0);
+        });
+      });
 }
 
 void RespConnection::RunClient(Arguments arguments) {

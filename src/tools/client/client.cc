@@ -198,6 +198,11 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
   if (const std::string& model = channel_->GetOptions().model; !model.empty())
     command.AddArguments("MODEL", model);
   if (request.is_initial_load()) command.AddArguments("INITIALLOAD");
+  if (const std::optional<pb::WriteRequest::Load>& load = channel_->GetOptions().load) {
+    command.AddArguments("LOAD", load->run_id());
+    if (load->restore_stage() != pb::WriteRequest::Load::NONE)
+      command.AddArguments(pb::WriteRequest::Load::RestoreStage_Name(load->restore_stage()));
+  }
   for (uint64_t completed_count = 0;;) {
     try {
       return channel_->RunCommand(command.GetArguments()).GetInteger();
@@ -207,6 +212,13 @@ uint64_t Client::SendWrite(const pb::WriteRequest& request) {
       if (completed_count == 0 || completed_count == previous_count) throw;
     }
   }
+}
+
+void Client::StartLoad(const pb::AdminRequest::StartLoad& request) {
+  Command command("KNN.LOAD");
+  command.AddArguments(request.run_id(), request.known_run_count());
+  for (const uint64_t key : request.keys()) command.AddArguments(key);
+  channel_->RunCommand(command.GetArguments());
 }
 
 RequestLimits Client::GetRequestLimits() {
@@ -313,11 +325,10 @@ pb::ClusterStatus Client::GetStatus(bool probes_members) {
 
 pb::RoutingTable Client::GetRoutingTable() {
   RespReply reply = channel_->RunCommand({"KNN.NODES", "WITHHASH"});
-  std::vector<RespReply>& parts = reply.GetElements(3);
+  std::vector<RespReply>& parts = reply.GetElements(4);
   pb::RoutingTable table;
   table.set_epoch(ConvertInteger<uint64_t>(parts[0]));
-  // Release 0.6 ignores WITHHASH, and has only splitmix64.
-  if (parts.size() > 3) table.set_shard_hash(static_cast<uint32_t>(ParseShardHash(parts[3].GetString())));
+  table.set_shard_hash(static_cast<uint32_t>(ParseShardHash(parts[3].GetString())));
   for (RespReply& endpoint : parts[1].GetElements()) table.add_endpoints(endpoint.GetString());
   for (RespReply& owners : parts[2].GetElements()) {
     pb::RoutingTable::Shard* const shard = table.add_shards();
@@ -340,6 +351,7 @@ pb::ExportReply Client::ExportShard(const pb::ExportRequest& request) {
   if (request.with_users()) command.AddArguments("USERS");
   if (request.with_lists()) command.AddArguments("LISTS");
   if (request.with_items()) command.AddArguments("ITEMS");
+  if (request.with_labels()) command.AddArguments("WITHLABELS");
   auto page = ConvertRecord<pb::ExportReply>(
       channel_->RunCommand(command.GetArguments(), {.doubles_request_timeout = true}));
   ParseExportJson(page);
@@ -371,17 +383,33 @@ void Client::RunAdminAction(const pb::AdminRequest& request) {
     command.AddArguments("SET", "READS", pb::ReadSetting::Mode_Name(request.reads().mode()));
     if (!request.reads().destinations().empty())
       command.AddText(absl::StrJoin(request.reads().destinations(), ","));
-    if (!request.switch_owner().empty()) command.AddArguments("OWNER", request.switch_owner());
+    if (request.forces_reads()) command.AddArguments("FORCE");
   }
-  if (request.has_lock_switch())
-    command.AddArguments("LOCK-SWITCH", request.lock_switch().expected_owner(),
-                         request.lock_switch().owner());
+  if (request.has_switch_step()) {
+    std::string json;
+    SNAPKNN_CHECK(google::protobuf::util::MessageToJsonString(request.switch_step(), &json).ok());
+    command.AddArguments("SWITCH").AddText(std::move(json));
+  }
   if (request.has_advance()) {
     const pb::AdminRequest::Advance& advance = request.advance();
     command.AddArguments("ADVANCE", "POSITION", advance.position(), "SNAPSHOT", advance.snapshot(), "TIME",
                          advance.cutoff_time_ms());
   }
   channel_->RunCommand(command.GetArguments());
+}
+
+pb::RoutingTable Client::GetLiveNodes(const std::string& cluster_id) {
+  RespReply reply = channel_->RunCommand({"KNN.SWITCH", "NODES", cluster_id});
+  pb::RoutingTable table;
+  table.set_epoch(ConvertInteger<uint64_t>(reply.GetElements(2)[0]));
+  for (RespReply& endpoint : reply.elements[1].GetElements()) table.add_endpoints(endpoint.GetString());
+  return table;
+}
+
+SwitchOutcome Client::GetSwitchOutcome(const pb::SwitchSource& source) {
+  Command command("KNN.SWITCH");
+  command.AddArguments("OUTCOME", source.cluster_id(), source.switch_id(), source.change_count());
+  return ParseSwitchOutcome(channel_->RunCommand(command.GetArguments()).GetString());
 }
 
 ClientOptions RotateEndpoints(ClientOptions options, size_t index) {

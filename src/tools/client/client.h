@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/api.pb.h"
+#include "protocol/switch_outcome.h"
 #include "tools/client/client_options.h"
 
 namespace snapknn::client {
@@ -80,6 +81,9 @@ class Client {
   // is retried beyond the retry timeout for as long as the cluster advances in a join or a replan.
   uint64_t SendWrite(const pb::WriteRequest& request);
 
+  // Records a run of an import or a restore, for ClientOptions::load.
+  void StartLoad(const pb::AdminRequest::StartLoad& request);
+
   // The limits change with the cluster's load. Call this before each request; it asks at most twice per
   // second.
   RequestLimits GetRequestLimits();
@@ -116,6 +120,9 @@ class Client {
   pb::ExportReply ExportShard(const pb::ExportRequest& request);
 
   void RunAdminAction(const pb::AdminRequest& request);
+  // These two need no password, but the client's cluster must be the named one.
+  pb::RoutingTable GetLiveNodes(const std::string& cluster_id);  // The table has no shards.
+  SwitchOutcome GetSwitchOutcome(const pb::SwitchSource& source);
 
  private:
   std::unique_ptr<ClientChannel> channel_;
