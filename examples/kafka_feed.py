@@ -68,7 +68,8 @@ RETRIABLE_ERRORS = (
     *(KafkaError.REQUEST_TIMED_OUT, KafkaError.NETWORK_EXCEPTION, KafkaError.BROKER_NOT_AVAILABLE),
     *(KafkaError.LEADER_NOT_AVAILABLE, KafkaError.NOT_LEADER_FOR_PARTITION, KafkaError.REPLICA_NOT_AVAILABLE),
     *(KafkaError.FENCED_LEADER_EPOCH, KafkaError.UNKNOWN_LEADER_EPOCH, KafkaError.OFFSET_NOT_AVAILABLE),
-    KafkaError.KAFKA_STORAGE_ERROR,
+    *(KafkaError.KAFKA_STORAGE_ERROR, KafkaError._UNKNOWN_PARTITION),
+    -137,  # A broker has left the metadata. Older releases of confluent-kafka lack the name _DESTROY_BROKER.
 )
 ENTITY_TYPES = {"user": "user", "item": "item", "takedown": "item"}
 READ_FIELDS = {  # By type, apart from the vectors.
@@ -532,7 +533,9 @@ def wait_for_offsets(consumer: Consumer, topic: str, partition: int) -> tuple[in
         try:
             offsets = consumer.get_watermark_offsets(TopicPartition(topic, partition), timeout=BROKER_TIMEOUT)
         except KafkaException:
-            list_partitions(consumer, topic, [])  # Otherwise the next attempt may ask the same former leader.
+            # This also refreshes the leader that the next attempt asks.
+            if partition not in list_partitions(consumer, topic, []):
+                raise ConsumerError(f"{topic} has lost partition {partition}, {RECREATED_TEXT}") from None
             raise
         if offsets is None:
             raise KafkaException(KafkaError(KafkaError._TIMED_OUT))

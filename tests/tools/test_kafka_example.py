@@ -678,10 +678,11 @@ def test_start_waits_for_the_brokers_but_not_for_a_missing_topic(feed, monkeypat
 
 
 @pytest.mark.parametrize("failing_call", ["get_watermark_offsets", "poll"])
-def test_change_of_a_leader_is_retried(feed, monkeypatch, failing_call):
+@pytest.mark.parametrize("error_name", ["NOT_LEADER_FOR_PARTITION", "_UNKNOWN_PARTITION"])
+def test_change_of_a_leader_is_retried(feed, monkeypatch, failing_call, error_name):
     topic = Topic()
     topic.produce_items([1])
-    errors = {failing_call: confluent_kafka.KafkaError(confluent_kafka.KafkaError.NOT_LEADER_FOR_PARTITION)}
+    errors = {failing_call: confluent_kafka.KafkaError(getattr(confluent_kafka.KafkaError, error_name))}
 
     class FailingConsumer(confluent_kafka.Consumer):
         def get_watermark_offsets(self, partition, **options):
