@@ -39,7 +39,7 @@ _CONCURRENT_PING_COUNT = 32
 _FIRST_CONNECTION_ATTEMPT_COUNT = 3
 # After this many nodes in a row were down, the routing table may be stale, so the seeds come first.
 _MAX_DOWN_NODE_COUNT = 2
-# The cluster remembers a request token for 600 s. A later retry could be applied a second time.
+# A cluster remembers a request token for at least 600 s. A later retry could be applied a second time.
 _MAX_WRITE_RETRY_TIME = 500.0
 
 
