@@ -387,13 +387,16 @@ def test_the_clusters_end_a_killed_switch(sides, action, serving_index):
 
 def test_set_reads_during_the_pause_leaves_only_the_source_on(sides):
     old, new, readers = sides
-    exit_code, errors = run_switch_with_fault(
-        old,
-        new,
-        create_step_pattern("COMMIT"),
-        0,
-        lambda _: run_snapknn("set", "--endpoint", old.cluster.directory, "--reads", "on"),
-    )[1:]
+    results = []
+
+    def turn_both_on(_):
+        for side in (new, old):
+            results.append(
+                run_snapknn("set", "--endpoint", side.cluster.directory, "--reads", "on", check=False)
+            )
+
+    _, exit_code, errors = run_switch_with_fault(old, new, create_step_pattern("COMMIT"), 0, turn_both_on)
+    assert [result.returncode for result in results] == [1, 0]
     assert exit_code == 1
     assert "has intervened" in errors
     assert old.get_reads() == "ON" != new.get_reads()

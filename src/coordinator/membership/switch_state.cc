@@ -245,8 +245,9 @@ void ApplyReadSetting(const pb::ReadSetting& setting, bool is_forced, pb::Head& 
   if (is_forced) {
     ForgetRelease(head);
   } else if (HasPhase(head, SwitchState::RECEIVING)) {
+    // A retried ON would take effect after an abort, beside the source.
     throw Error(
-        ErrorCode::kTryAgain,
+        IsFenced(setting) ? ErrorCode::kTryAgain : ErrorCode::kInvalid,
         "this cluster is the target of a switch from cluster {}: SET READS on that cluster aborts it. If "
         "that cluster is gone, pass --force",
         head.switch_state().running().peer_cluster_id());

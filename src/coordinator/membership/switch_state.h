@@ -16,8 +16,8 @@ namespace snapknn::coordinator {
 void ApplySwitchStep(const pb::SwitchStep& step, pb::Head& head);
 
 // Applies an operator's SET READS, which aborts an uncommitted switch from this cluster. Unless `is_forced`,
-// it throws Error(kTryAgain) on the target of a switch, and Error(kInvalid) for ON while another cluster has
-// the readers.
+// ON throws Error(kInvalid) on the target of a switch and while another cluster has the readers. Any other
+// setting throws Error(kTryAgain) on that target.
 void ApplyReadSetting(const pb::ReadSetting& setting, bool is_forced, pb::Head& head);
 
 // Returns whether the cluster redirects to the target of its last switch, and takes part in no other.
