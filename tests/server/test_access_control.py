@@ -13,6 +13,7 @@ import pytest
 import redis
 
 from tests.server.http_client import connect_http
+from tests.support.client import Client
 from tests.support.cluster import BINARY, list_group_members, run_snapknn
 
 ROLES = ("read", "write", "admin")
@@ -109,11 +110,28 @@ def test_only_health_checks_are_open(secure_cluster):
         client.send_request("GET", "/healthz")
 
 
+def get_read_only_endpoint(node):
+    host, port = node.endpoint.split(":")
+    return f"{host}:{int(port) + (10_000 if int(port) < 20_000 else -10_000)}"
+
+
+def test_read_only_port_needs_a_password_and_takes_no_write(secure_cluster):
+    endpoint = get_read_only_endpoint(secure_cluster.list_processes("node")[0])
+    directory = secure_cluster.directory / "security"
+    for password, command, error in (
+        (None, ["KNN.GET", "USERS", 1], "Authentication required"),
+        ((directory / "admin.password").read_text().strip(), ["KNN.SNAPSHOT"], "read-only port"),
+    ):
+        client = Client(endpoint, tls_ca_file=directory / "ca.pem", password=password)
+        with contextlib.closing(client), pytest.raises(redis.RedisError, match=error):
+            client.execute(*command)
+
+
 def test_peer_and_metadata_ports_need_a_certificate(secure_cluster):
     client_endpoints = {
         endpoint
         for node in secure_cluster.list_processes("node")
-        for endpoint in (node.endpoint, node.http_endpoint)
+        for endpoint in (node.endpoint, get_read_only_endpoint(node), node.http_endpoint)
     }
     addresses = [
         connection.laddr
@@ -218,7 +236,7 @@ def test_web_page_cannot_write_to_an_open_node(open_cluster):
 def test_no_port_runs_a_command_inside_a_browser_protocol(open_cluster, prefix):
     node = psutil.Process(open_cluster.list_processes("node")[0].pid)
     addresses = [entry.laddr for entry in node.connections() if entry.status == psutil.CONN_LISTEN]
-    assert len(addresses) == 3
+    assert len(addresses) == 4
     for address in addresses:
         with socket.create_connection(address, timeout=60) as connection:
             connection.sendall(prefix + b"\r\nKNN.SNAPSHOT\r\n\r\n")
