@@ -2,6 +2,8 @@
 // node or a failure domain. docs/internals/limits.md describes the rules.
 #pragma once
 
+#include <deque>
+
 #include "coordinator/capacity/list_budget_policy.h"
 #include "coordinator/placement/memory_skew_trigger.h"
 
@@ -19,6 +21,11 @@ class Capacity {
 
   // Takes the name and the latest reported usage of each live node. Call it several times per second.
   void RecordUsage(Duration now, std::vector<pb::NodeStatus> live_nodes);
+
+  MemoryOverheadEstimator& GetOverheadEstimator() { return model_.GetOverheadEstimator(); }
+  // Sets `lacks_memory` of the coordinator if the model spares it, and returns that node or kNoNode. It
+  // follows MarkMembersThatLackMemory.
+  rpc::NodeId MarkSparedCoordinator(pb::Placement& placement) const;
 
   const CapacityModel& GetModel() const { return model_; }
   SegmentSpace& GetSegmentSpace() { return space_; }
@@ -45,6 +52,8 @@ class Capacity {
   // Returns the size of `backlog` over the disk space that a full cluster keeps for the log of removals, or 0
   // if the cluster has headroom. A longer log would take the room of the rounds that consume it.
   double GetLogUtilization(const Backlog& backlog) const;
+  // Returns the share of the disks that all copies of `segment_bytes` take, or 0 if the disks have no limit.
+  double GetDiskFraction(double segment_bytes) const;
   // Returns the disk space of one copy of the records of KNN.CHANGES, at most.
   double GetChangeRecordBytes() const;
   // Returns how long the next snapshot must wait after one that has added `added_record_bytes` to those, so

@@ -19,7 +19,7 @@ class Sequencer {
         state_(state),
         capacity_(capacity),
         schedule_(schedule),
-        tokens_(term, state, segments) {}
+        tokens_(term, state, capacity, segments) {}
 
   // Derives the tokens, the offsets and the backlog from the loaded metadata.
   Task<> LoadLog();
@@ -61,6 +61,7 @@ class Sequencer {
     // Capacity::HasGroupHeadroom before the current batch, so that a batch of any size is admitted
     // eventually.
     bool admits_items = true;
+    bool has_busy_write = false;  // In the current batch.
     pb::LogRecord record = {};
     TokenSet tokens = {};
     SourceOffsets::Updates offsets = {};

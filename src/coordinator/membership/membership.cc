@@ -127,7 +127,9 @@ void Membership::RecordHeartbeat(const pb::HeartbeatRequest& request) {
   record.is_leaving |= request.is_leaving();
   record.is_stopping |= request.is_stopping();
   if (record.is_leaving || record.is_stopping) leases_.ReleaseLease(record.member.incarnation());
-  clock_.RecordReading(record.member.name(), request.unix_time_ms(), record.last_heartbeat);
+  clock_.RecordReading(
+      record.member.name(), request.unix_time_ms(), record.last_heartbeat,
+      request.has_min_send_time_ns() ? std::optional(Duration(request.min_send_time_ns())) : std::nullopt);
   const bool has_new_corruption =
       std::exchange(record.corrupt_segment_count, request.corrupt_segment_count()) !=
       request.corrupt_segment_count();
@@ -428,17 +430,17 @@ int64_t Membership::GetClusterTimeMs() const {
   // The local clock is the more precise one when it agrees with the majority.
   const int64_t own_time_ms = term_.GetRuntime().GetUnixTimeMs();
   const int64_t tolerance_ms = 50 + GetHeartbeatInterval() / 10ms;
-  return std::abs(own_time_ms - *majority_time_ms) <= tolerance_ms ? own_time_ms : *majority_time_ms;
+  if (std::abs(own_time_ms - *majority_time_ms) > tolerance_ms) return *majority_time_ms;
+  // That tolerance grows with the failure timeout, but an item must not expire earlier than this.
+  constexpr int64_t kMaxLeadMs = 80;
+  const bool is_confirmed =
+      own_time_ms <= *majority_time_ms + kMaxLeadMs ||
+      clock_.HasMajorityReached(ListMemberNames(), own_time_ms - kMaxLeadMs, term_.GetTime());
+  return is_confirmed ? own_time_ms : *majority_time_ms;
 }
 
 std::map<std::string, int64_t> Membership::GetClockOffsetsMs() const {
-  std::map<std::string, int64_t> offsets_ms;
-  const std::optional<int64_t> majority_time_ms = GetMajorityTimeMs();
-  for (const auto& [name, record] : records_) {
-    const std::optional<int64_t> node_time_ms = clock_.GetNodeTimeMs(name, term_.GetTime());
-    if (majority_time_ms && node_time_ms) offsets_ms[name] = *node_time_ms - *majority_time_ms;
-  }
-  return offsets_ms;
+  return clock_.GetOffsetsMs(ListMemberNames(), term_.GetTime());
 }
 
 }  // namespace snapknn::coordinator

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/hash.h"
+#include "node/write/write_pipeline.h"
 #include "protocol/row_counts.h"
 #include "protocol/write_request.h"
 
@@ -92,19 +93,17 @@ void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callb
   }
   accepted_bytes_ += byte_count;
   const pb::WriteSummary counts = CountRows(request);
-  const uint64_t connection_id = origin.connection_id;
   pb::RowCounts rows = CreateRowCounts(counts.item_count(), counts.user_count(), counts.exclusion_count());
   rows.set_burst_item_count(
       std::min(rows.item_count(),
                burst_detector_.CountBurstItems(request.item_vectors(), runtime_.GetMonotonicTime())));
-  admission_.AdmitWrite(
-      rows, connection_id,
-      [this, write = PendingWrite{std::move(request), byte_count, std::move(callback), std::move(origin)}](
-          const std::optional<Error>& refusal) mutable {
-        if (!refusal) return EnqueueWrite(std::move(write));
-        SendReply(write, *refusal);
-        batch_finished_.NotifyAll();
-      });
+  admission_.AdmitWrite(rows, origin,
+                        [this, write = PendingWrite{std::move(request), byte_count, std::move(callback),
+                                                    origin}](const std::optional<Error>& refusal) mutable {
+                          if (!refusal) return EnqueueWrite(std::move(write));
+                          SendReply(write, *refusal);
+                          batch_finished_.NotifyAll();
+                        });
 }
 
 // A write would wait behind the disk's jobs in the storage pool, while another node could take it.
@@ -154,6 +153,7 @@ std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes, const S
   for (const PendingWrite& write : writes) byte_count += write.byte_count;
   std::string batch;
   batch.reserve(byte_count);
+  std::vector<std::pair<uint64_t, const PipelinedWrite*>> pipelined_writes;
   for (PendingWrite& write : writes) {
     try {
       PrepareWrite(space_, write.request);
@@ -164,7 +164,10 @@ std::string WriteBatcher::EncodeBatch(std::vector<PendingWrite>& writes, const S
     *commit.add_writes() = SummarizeWrite(write.request, shard_map);
     NormalizeExpireTimes(write.request);
     MoveIntoBatch(std::move(write.request), batch);
+    pipelined_writes.emplace_back(write.origin.connection_id, write.origin.pipelined_write.get());
   }
+  for (int index = 0; const bool is_dependent : FindDependentWrites(pipelined_writes))
+    commit.mutable_writes(index++)->set_is_dependent(is_dependent);
   return batch;
 }
 
@@ -200,8 +203,12 @@ Task<pb::CommitBatchReply> WriteBatcher::SendCommit(const std::vector<PendingWri
   commit.set_batch_number(++sent_commit_count_);
   const Duration now = runtime_.GetMonotonicTime();
   for (int index = 0; const PendingWrite& write : writes) {
-    if (!write.validation_error)
-      commit.mutable_writes(index++)->set_staleness(write.origin.DescribeStaleness(now).value_or(""));
+    if (write.validation_error) continue;
+    // The earlier batches have their replies.
+    const bool follows_failure =
+        write.origin.pipelined_write && write.origin.pipelined_write->FollowsFailure();
+    commit.mutable_writes(index++)->set_staleness(write.origin.DescribeStaleness(now).value_or(
+        std::string(follows_failure ? kFailedPredecessorText : "")));
   }
   commit.set_remote_copy_count(segments_.CountRemoteCopies(commit.stored()));
   Result<pb::CommitBatchReply> reply = co_await CatchError(link_.CallWithFence<pb::CommitBatchReply>(
