@@ -305,7 +305,7 @@ pb::HeartbeatReply Coordinator::HandleHeartbeat(const pb::HeartbeatRequest& requ
   const Membership::NodeRecord& record = membership_.GetRecords().at(request.member().name());
 
   pb::HeartbeatReply reply;
-  if (record.quarantine) *reply.mutable_fault() = record.fault;
+  if (record.quarantine || membership_.IsEvictionDeferred(record)) *reply.mutable_fault() = record.fault;
   *reply.mutable_publication() = state_.GetPublication();
   reply.set_lease_ms(membership_.GrantLease(request.member(), session_.GetLastWitnessedCommitTime()) / 1ms);
   reply.set_is_excluded(!membership_.IsLive(request.member()));

@@ -99,7 +99,9 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   CompactionScheduler compactions_{term_,       state_, membership_, capacity_,  retention_,
                                    space_gate_, rpc_,   steps_,      background_};
   Replanner replanner_{term_, state_, membership_, capacity_, steps_, segment_client_};
-  QuarantinePolicy quarantines_{term_.GetConfig().failure_timeout, membership_};
+  QuarantinePolicy quarantines_{
+      term_.GetConfig().failure_timeout, membership_,
+      [this](const pb::Member& process) { return recovery_.GetEvictionCosts().EstimateCost(process); }};
   HealthMonitor health_{term_, state_, phases_, steps_, membership_, quarantines_, rpc_};
   ReachabilityMonitor reachability_{term_, membership_, quarantines_, rpc_};
   DomainPolicy domains_{term_.GetConfig(), state_, sequencer_.GetBacklog(), capacity_,

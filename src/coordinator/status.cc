@@ -165,9 +165,9 @@ void StatusReporter::DescribeNodes(pb::ClusterStatus& status) const {
     if (node == rpc::kNoNode && new_node_name.empty()) new_node_name = name;
     if (const std::string fault = membership_.GetFault(record); !fault.empty()) {
       if (record.quarantine) entry.set_state("quarantined");
-      status.add_problems(fmt::format("{} {}, because {}", name,
-                                      record.quarantine ? "is quarantined" : "is faulty but cannot be spared",
-                                      fault));
+      status.add_problems(
+          fmt::format("{} is {}, because {}", name,
+                      record.quarantine ? "quarantined" : "faulty but " + record.eviction_obstacle, fault));
     }
     if (placed.lacks_memory() && membership_.IsLive(record.member)) {
       status.add_problems(fmt::format(

@@ -211,6 +211,7 @@ Task<pb::StepReply> Engine::RunComputeStep(const pb::StepRequest& request, std::
                                            StepSpan* span) {
   Runtime& runtime = dependencies_.runtime;
   SNAPKNN_CHECK(committed_round_ == request.publication().round());
+  if (request.has_round_size()) uncommitted_round_size_ = request.round_size();
   if (request.has_resolve()) {
     pb::RoundId id;
     id.set_number(committed_round_.number() + 1);
@@ -321,6 +322,7 @@ Task<> Engine::CommitRound() {
   committed_round_ = round->GetId();
   published_round_ = GetPublishedRound();
   committed_sent_bytes_ = prepared_sent_bytes_;
+  uncommitted_round_size_.Clear();
   has_prepared_snapshot_ = false;
   loads_.FollowRound(committed_round_.number());
   ParallelRunner& runner = dependencies_.runtime.GetParallelRunner();

@@ -170,6 +170,7 @@ class Engine {
   uint64_t published_round_ ABSL_GUARDED_BY(state_lock_) = 0;
 
   std::unique_ptr<NodeRound> round_;
+  pb::RoundSize uncommitted_round_size_ ABSL_GUARDED_BY(state_lock_);  // It outlasts an abort.
   bool has_prepared_snapshot_ = false;
   std::vector<Message> received_messages_;
   std::optional<Error> receive_error_;  // It is set if a message of this epoch could not be stored.

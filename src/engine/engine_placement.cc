@@ -79,6 +79,14 @@ Task<pb::StepReply> Engine::ApplyPlacement(const pb::StepRequest::Configure& req
   configured_epoch_ = topology_->GetEpoch();
   co_await LoadRegionMaps(request, stop);
   *reply.mutable_standbys() = ReportStandbys();
+  *reply.mutable_aborted_round_size() = uncommitted_round_size_;
+  reply.set_compute_thread_count(dependencies_.runtime.GetParallelRunner().GetThreadCount());
+  for (auto& [index, shard] : shards_) {
+    if (topology_->GetPrimary(index) != self_) continue;
+    pb::StepReply::RowOrder& order = *reply.add_row_orders();
+    order.set_shard(index);
+    order.set_id(shard.page_cursor.AssignRowOrderId(topology_->GetEpoch()));
+  }
   co_return reply;
 }
 
@@ -106,6 +114,7 @@ void Engine::DropShards(bool drops_all) {
   std::erase_if(shards_, [](const auto& entry) { return !entry.second.users; });
   if (!drops_all) return;
   round_.reset();
+  uncommitted_round_size_.Clear();
   has_prepared_snapshot_ = false;
   committed_round_ = publication_.round();
   published_round_ = GetPublishedRound();

@@ -69,7 +69,7 @@ Task<std::string> Evacuation::WaitForEvacuation(Duration timeout, std::stop_toke
     } else if (runtime_.GetMonotonicTime() - reply_time > kCoordinatorTimeout * failure_timeout_) {
       CountProbe("evacuation_lacked_coordinator");
       co_return "no coordinator answers: " + link_.GetLastFailure();
-    } else if (!co_await HasRunningMajority(stop) && !stop.stop_requested()) {
+    } else if (!co_await MayHaveRunningMajority(stop) && !stop.stop_requested()) {
       co_return "the nodes that are not stopping lack a majority";
     } else {
       has_lacked_coordinator = true;
@@ -83,25 +83,34 @@ Task<std::string> Evacuation::WaitForEvacuation(Duration timeout, std::stop_toke
   co_return "of a second signal";
 }
 
-// A large cluster is sampled, so that a stop of all its nodes does not connect every pair of them.
-Task<bool> Evacuation::HasRunningMajority(std::stop_token stop) {
-  constexpr size_t kMaxSampleSize = 15;
+// A large cluster is sampled, so that a stop of all its nodes does not connect every pair of them. The check
+// is repeated many times during an election, so a sample says no only if a running majority would give it
+// with a probability of about 1e-6. A wrong yes costs only the timeout for a coordinator.
+Task<bool> Evacuation::MayHaveRunningMajority(std::stop_token stop) {
+  constexpr size_t kBatchSize = 15;
+  constexpr size_t kMaxSampleSize = 60;
+  constexpr size_t kMinRunningCount = kMaxSampleSize / 5 + 1;
   std::vector<net::Destination> members;
   for (const pb::Member& member : engine_.GetTopology()->GetPlacement().members()) {
-    if (!member.is_retired()) members.push_back(rpc::GetDestination(member));
-  }
-  while (members.size() > kMaxSampleSize) {
-    std::swap(members[runtime_.GetRandom() % members.size()], members.back());
-    members.pop_back();
+    if (member.is_retired()) continue;
+    members.push_back(rpc::GetDestination(member));
+    std::swap(members.back(), members[runtime_.GetRandom() % members.size()]);
   }
   size_t running_count = 0;
-  co_await RunConcurrently(runtime_, members.size(), [&](size_t index) -> Task<> {
-    if (members[index].incarnation == 0) co_return;
-    const Result<pb::Empty> reply = co_await CatchError(rpc_.Call<pb::Empty>(
-        members[index], rpc::Method::kCheckRunning, pb::Empty(), {failure_timeout_ / 3, stop}));
-    running_count += reply.IsOk();
-  });
-  co_return 2 * running_count > members.size();
+  size_t sample_size = 0;
+  for (const size_t max_size : {kBatchSize, kMaxSampleSize}) {
+    const size_t first_index = std::exchange(sample_size, std::min(max_size, members.size()));
+    co_await RunConcurrently(runtime_, sample_size - first_index, [&](size_t index) -> Task<> {
+      const net::Destination& member = members[first_index + index];
+      if (member.incarnation == 0) co_return;
+      const Result<pb::Empty> reply = co_await CatchError(rpc_.Call<pb::Empty>(
+          member, rpc::Method::kCheckRunning, pb::Empty(), {failure_timeout_ / 3, stop}));
+      running_count += reply.IsOk();
+    });
+    if (2 * running_count > sample_size) co_return true;
+    if (2 * (sample_size - running_count) >= members.size()) co_return false;
+  }
+  co_return running_count >= kMinRunningCount;
 }
 
 }  // namespace snapknn::node

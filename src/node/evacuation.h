@@ -18,8 +18,8 @@ class Evacuation {
  private:
   // Returns why the evacuation ends before it is complete, or an empty string.
   Task<std::string> WaitForEvacuation(Duration timeout, std::stop_token stop);
-  // Returns whether a majority of the members runs and is not stopping, so that an election can succeed.
-  Task<bool> HasRunningMajority(std::stop_token stop);
+  // Returns false if no majority of the members runs without stopping, so that no election can succeed.
+  Task<bool> MayHaveRunningMajority(std::stop_token stop);
 
   Runtime& runtime_;
   rpc::Rpc& rpc_;

@@ -180,7 +180,12 @@ Task<std::string> SegmentStore::ReadSegment(pb::ReadSegmentRequest request, Prio
     if (is_file_verified && corrupt_ids_.erase(id) > 0) ++corrupt_segment_count_;
     co_return bytes;
   }
-  MarkCorrupt(id, *error);
+  // A reader's locations may predate the removal of this copy. A copy that the disk has lost is in sizes_.
+  if (has_given_inventory_ && !sizes_.contains(id)) {
+    CountProbe("removed_segment_read");
+  } else {
+    MarkCorrupt(id, *error);
+  }
   throw Error(ErrorCode::kStorage, "cannot read {}: {}", id.GetFileName(), error->what());
 }
 

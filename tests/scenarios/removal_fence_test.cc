@@ -1,4 +1,5 @@
-// Checks that a removal takes no effect once a later inventory may have listed the copy.
+// Checks that a removal takes no effect once a later inventory may have listed the copy, and that a
+// removed copy is not taken for a corrupt one.
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -17,8 +18,13 @@ pb::Fence CreateFence(uint64_t term, uint64_t request_number) {
   return fence;
 }
 
-// Returns whether the copy exists after an inventory with the fence (5, 10), and then a removal with `fence`.
-bool SurvivesRemoval(const pb::Fence& fence) {
+struct Outcome {
+  bool has_copy;
+  uint64_t corrupt_segment_count;
+};
+
+// Takes an inventory with the fence (5, 10), removes the copy with `fence`, and then reads it.
+Outcome RemoveAndRead(const pb::Fence& fence) {
   simulation::Scheduler scheduler(0);
   simulation::MachineConditions conditions;
   const auto process = std::make_shared<simulation::Process>(
@@ -44,13 +50,18 @@ bool SurvivesRemoval(const pb::Fence& fence) {
     *removal.add_ids() = id.ToMessage();
     *removal.mutable_fence() = fence;
     co_await CatchError(rpc.Call<pb::Empty>(rpc.GetSelf(), rpc::Method::kRemoveSegments, removal, {1s}));
+    pb::ReadSegmentRequest read;
+    *read.mutable_id() = id.ToMessage();
+    co_await CatchError(store.ReadSegment(read, segments::Priority::kForeground));
     is_finished = true;
   });
   process->ResumeProcess();
   while (!is_finished && scheduler.RunNextEvent()) continue;
   process->HaltProcess();
-  return disk.GetImage().contains(id.GetFileName());
+  return {disk.GetImage().contains(id.GetFileName()), store.GetCorruptSegmentCount()};
 }
+
+bool SurvivesRemoval(const pb::Fence& fence) { return RemoveAndRead(fence).has_copy; }
 
 TEST(RemovalFenceTest, RefusesARemovalOfAnEarlierTerm) { EXPECT_TRUE(SurvivesRemoval(CreateFence(4, 11))); }
 
@@ -61,6 +72,10 @@ TEST(RemovalFenceTest, RefusesARemovalThatAnInventoryHasOvertaken) {
 TEST(RemovalFenceTest, AcceptsALaterRemoval) {
   EXPECT_FALSE(SurvivesRemoval(CreateFence(5, 11)));
   EXPECT_FALSE(SurvivesRemoval(CreateFence(6, 1)));
+}
+
+TEST(RemovalFenceTest, AReadOfARemovedCopyReportsNoCorruption) {
+  EXPECT_EQ(RemoveAndRead(CreateFence(6, 1)).corrupt_segment_count, 0);
 }
 
 }  // namespace

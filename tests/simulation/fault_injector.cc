@@ -59,6 +59,18 @@ size_t FaultInjector::StartStallingFault() {
   return target;
 }
 
+void FaultInjector::StartNoise() {
+  cluster_.GetScheduler().ArmFaultPoint(0, nullptr);
+  tasks_.StartTask([this]() -> Task<> {
+    while (!tasks_.IsStopping()) {
+      const Fault fault = random_.DrawOneOf({Fault::kHungDisk, Fault::kSlowDisk, Fault::kSteadilySlowMachine,
+                                             Fault::kSlowMachine, Fault::kPause, Fault::kKill});
+      co_await InjectFault(fault, DrawLastingTarget());
+      co_await tasks_.SleepUnlessStopping(random_.DrawDuration(1s, scenario_.config.failure_timeout));
+    }
+  });
+}
+
 void FaultInjector::StartLastingFault(Fault fault, size_t target) {
   is_fault_lasting_ = true;
   CountProbe(fmt::format("fault.lasting_{}", GetFaultName(fault)));

@@ -19,6 +19,8 @@ class FaultInjector {
   void StartLastingFault();
   // Like StartLastingFault, but the fault leaves the node's heartbeats intact. Returns the machine.
   size_t StartStallingFault();
+  // Makes one machine after the other stall or crash for a few seconds, until HealFaults.
+  void StartNoise();
   // Undoes every fault. Returns once all machines run and the drained ones are retired.
   Task<> HealFaults() { return tasks_.StopTasks(); }
 

@@ -67,6 +67,7 @@ Task<> Script::RunPhases() {
   // Writes need three live nodes.
   if (cluster_.GetMachines().size() > 3 && random_.DrawBool(0.3)) co_await SurviveLastingFault();
   if (cluster_.GetMachines().size() > 3 && random_.DrawBool(0.3)) co_await CheckStallBound();
+  if (cluster_.GetMachines().size() > 4 && random_.DrawBool(0.3)) co_await CheckProgressUnderNoise();
   if (scenario_.has_slow_rounds_phase) co_await CheckPacingWithSlowRounds();
   BeginPhase("reading a whole snapshot");
   co_await ReadWholeSnapshot();
@@ -257,15 +258,40 @@ Task<> Script::CheckStallBound() {
   co_await WaitUntilRepaired();
 }
 
+void Script::SetBusyJobDuration(Duration duration) {
+  for (const size_t machine : cluster_.GetMachines())
+    cluster_.GetConditions(machine).min_busy_job_duration = duration;
+}
+
+// The rounds are about as long as the gaps between the faults, which never end. Like every phase, this one
+// fails after kProgressTimeout beyond its planned duration.
+Task<> Script::CheckProgressUnderNoise() {
+  const auto publish_all_users = [this]() -> Task<Duration> {
+    const Duration start_time = cluster_.GetScheduler().GetTime();
+    co_await workload_.WriteWithRetries(workload_.GetGenerator().DrawAllUsers());
+    co_await PublishSnapshot();
+    co_return cluster_.GetScheduler().GetTime() - start_time;
+  };
+  SetBusyJobDuration(random_.DrawDuration(10ms, 40ms));
+  BeginPhase("a snapshot with slow rounds", 5min);
+  const Duration quiet_duration = co_await publish_all_users();
+  faults_.StartNoise();
+  for (int snapshot = 0; snapshot < 3; ++snapshot) {
+    BeginPhase("a snapshot under lasting noise", 4 * quiet_duration);
+    co_await publish_all_users();
+  }
+  CountProbe("client.progress_under_noise");
+  SetBusyJobDuration(0s);
+  BeginPhase("healing");
+  co_await faults_.HealFaults();
+  co_await WaitUntilRepaired();
+}
+
 // Rows take no simulated time, so the cluster can carry any steady load, and must not pace it.
 Task<> Script::CheckPacingWithSlowRounds() {
   constexpr Duration kWritePeriod = 250ms;
   BeginPhase("a steady load with slow rounds", 2min);
-  const auto set_job_duration = [this](Duration duration) {
-    for (const size_t machine : cluster_.GetMachines())
-      cluster_.GetConditions(machine).min_busy_job_duration = duration;
-  };
-  set_job_duration(random_.DrawDuration(30ms, 80ms));
+  SetBusyJobDuration(random_.DrawDuration(30ms, 80ms));
   uint64_t paced_count = 0;
   // The first stage lets the coordinator measure the rounds.
   for (const Duration stage_duration : {90s, 30s}) {
@@ -279,7 +305,7 @@ Task<> Script::CheckPacingWithSlowRounds() {
   }
   paced_count = GetProbeCounts()["write_paced"] - paced_count;
   RequireThat(paced_count == 0, "{} writes of a steady load were paced", paced_count);
-  set_job_duration(0s);
+  SetBusyJobDuration(0s);
   CountProbe("client.steady_load_with_slow_rounds");
 }
 

@@ -27,6 +27,8 @@ class Script {
   // Returns the time from the first attempt of a write on `machine` until a snapshot contains it.
   Task<Duration> MeasureVisibilityDelay(size_t machine);
   Task<> CheckStallBound();
+  void SetBusyJobDuration(Duration duration);
+  Task<> CheckProgressUnderNoise();
   Task<> ResumeMoveWithOtherPageSize();
   Task<> ReadWholeSnapshot();
   // Exports some shards of the newest snapshot, without a lease.

@@ -187,7 +187,11 @@ bool HealthMonitor::IsTestDue() const {
   const bool is_late = phases_.GetWorkDuration() > kMaxWorkDuration || !phases_.GetFailure().empty();
   const auto needs_test = [&](const auto& entry) {
     const Membership::NodeRecord& record = entry.second;
-    if (!record.quarantine) return IsSuspect(record) && idle_duration >= failure_timeout_ / 15;
+    if (!record.quarantine) {
+      // Frequent tests would take the CPU time that a slow node needs to finish the round.
+      const int tests_per_timeout = membership_.IsEvictionDeferred(record) ? 3 : 15;
+      return IsSuspect(record) && idle_duration >= failure_timeout_ / tests_per_timeout;
+    }
     // A node that has just arrived is tested at once, and then less and less often.
     return membership_.IsSendingHeartbeats(record) &&
            idle_duration >= std::min((now - record.quarantine->start_time) / 4, failure_timeout_);

@@ -53,6 +53,9 @@ class HealthMonitor {
   Task<> SleepAndDetectPause(Duration duration, std::stop_token stop);
   // Charges `calls`, which must have a link and no other explanation, to a node.
   Task<> AttributeFailedCalls(const FailedCalls& calls);
+  void ReportLastingFault(const pb::Member& process, const pb::NodeFault& fault) {
+    policy_.AddLastingFault(process.name(), fault);
+  }
   void RecordSuccessfulRound() { failure_scores_.RecordRound(state_.topology->GetLiveNodes()); }
 
  private:

@@ -28,6 +28,17 @@ Task<std::vector<std::string>> LinkTester::RunPings(const pb::Member& source,
   co_return errors;
 }
 
+Task<std::vector<std::string>> LinkTester::RunInboundPings(std::span<const pb::Member> sources,
+                                                           const pb::Member& destination) {
+  std::vector<std::string> errors(sources.size());
+  co_await RunConcurrently(runtime_, sources.size(), [&](size_t index) -> Task<> {
+    Result<std::vector<std::string>> result =
+        co_await CatchError(RunPings(sources[index], {&destination, 1}));
+    if (result.IsOk()) errors[index] = result.GetValue().at(0);
+  });
+  co_return errors;
+}
+
 Task<pb::NodeFault> LinkTester::FindLinkFault(pb::Member process, std::vector<pb::Member> peers) {
   Result<std::vector<std::string>> outbound = co_await CatchError(RunPings(process, peers));
   if (!outbound.IsOk())
@@ -36,14 +47,12 @@ Task<pb::NodeFault> LinkTester::FindLinkFault(pb::Member process, std::vector<pb
     if (const std::string& error = outbound.GetValue().at(index); !error.empty())
       co_return CreateFault(fmt::format("it cannot reach {}: {}", peers[index].name(), error));
   }
-  std::string cause;
-  co_await RunConcurrently(runtime_, peers.size(), [&](size_t index) -> Task<> {
-    // A peer that does not answer the coordinator says nothing about `process`.
-    Result<std::vector<std::string>> inbound = co_await CatchError(RunPings(peers[index], {&process, 1}));
-    if (inbound.IsOk() && !inbound.GetValue().at(0).empty())
-      cause = fmt::format("{} cannot reach it: {}", peers[index].name(), inbound.GetValue()[0]);
-  });
-  co_return CreateFault(std::move(cause));
+  const std::vector<std::string> errors = co_await RunInboundPings(peers, process);
+  for (size_t index = 0; index < peers.size(); ++index) {
+    if (!errors[index].empty())
+      co_return CreateFault(fmt::format("{} cannot reach it: {}", peers[index].name(), errors[index]));
+  }
+  co_return pb::NodeFault();
 }
 
 Task<pb::NodeFault> LinkTester::FindPacketLoss(pb::Member process, std::vector<pb::Member> peers,
@@ -97,23 +106,31 @@ Task<std::vector<rpc::NodeId>> LinkTester::FindSmallerSide(const rpc::Topology& 
   const std::vector<rpc::NodeId>& nodes = topology.GetLiveNodes();
   std::vector<pb::Member> members;
   for (const rpc::NodeId node : nodes) members.push_back(topology.GetMember(node));
+  const auto list_failed_nodes = [&](std::span<const std::string> errors, rpc::NodeId end) {
+    std::vector<rpc::NodeId> failed_nodes;
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (nodes[index] != end && !errors[index].empty()) failed_nodes.push_back(nodes[index]);
+    }
+    return failed_nodes;
+  };
+  const std::array ends{link.source, link.destination};
+  // Each side is found from the end of the link that lies on the other one.
+  std::array<std::vector<rpc::NodeId>, 2> sides;
+  const std::optional<Error> error =
+      co_await CatchError(RunConcurrently(runtime_, ends.size(), [&](size_t end) -> Task<> {
+        sides[end] = list_failed_nodes(co_await RunPings(topology.GetMember(ends[end]), members), ends[end]);
+      }));
+  const auto has_source = [&] { return std::ranges::count(sides[1], link.source) > 0; };
+  if (error || std::ranges::count(sides[0], link.destination) == 0) co_return std::vector<rpc::NodeId>();
+  // The cut has one direction, so the source's side consists of the nodes that cannot reach the destination.
+  if (!has_source())
+    sides[1] = list_failed_nodes(co_await RunInboundPings(members, topology.GetMember(link.destination)),
+                                 link.destination);
+  if (!has_source()) co_return std::vector<rpc::NodeId>();
   // The choice between sides of equal size is random, so that a choice that did not help is not repeated
   // forever.
-  std::array ends{link.source, link.destination};
-  if (runtime_.GetRandom() % 2 == 0) std::ranges::reverse(ends);
-
-  std::array<std::vector<rpc::NodeId>, 2> unreachable_nodes;
-  co_await CatchError(RunConcurrently(runtime_, ends.size(), [&](size_t end) -> Task<> {
-    const std::vector<std::string> errors = co_await RunPings(topology.GetMember(ends[end]), members);
-    for (size_t index = 0; index < nodes.size(); ++index) {
-      if (nodes[index] != ends[end] && !errors.at(index).empty())
-        unreachable_nodes[end].push_back(nodes[index]);
-    }
-  }));
-  const bool is_cut = std::ranges::count(unreachable_nodes[0], ends[1]) > 0 &&
-                      std::ranges::count(unreachable_nodes[1], ends[0]) > 0;
-  if (!is_cut) co_return std::vector<rpc::NodeId>();
-  co_return std::ranges::min(unreachable_nodes, {}, std::ranges::size);
+  if (runtime_.GetRandom() % 2 == 0) std::ranges::reverse(sides);
+  co_return std::ranges::min(sides, {}, std::ranges::size);
 }
 
 }  // namespace snapknn::coordinator

@@ -35,12 +35,16 @@ class LinkTester {
   static pb::NodeFault EvaluateLossTests(std::span<const pb::LossTestsReply> replies, LossLimits limits);
 
   // Has both ends of `link` ping every live node. Each end then names one side of the partition, and the
-  // result is the smaller side. It is empty unless both ends confirm that the link is cut.
+  // result is the smaller side. If only the source's ping fails, every node pings the destination, which
+  // names the source's side. The result is empty unless both ends answer and two pings confirm the cut.
   Task<std::vector<rpc::NodeId>> FindSmallerSide(const rpc::Topology& topology, FailedLink link);
 
  private:
   // Returns the error of each ping, which is empty after a success. Throws if `source` does not answer.
   Task<std::vector<std::string>> RunPings(const pb::Member& source, std::span<const pb::Member> destinations);
+  // The same for pings from each of `sources`. One that does not answer the coordinator has no error.
+  Task<std::vector<std::string>> RunInboundPings(std::span<const pb::Member> sources,
+                                                 const pb::Member& destination);
 
   Runtime& runtime_;
   rpc::Rpc& rpc_;

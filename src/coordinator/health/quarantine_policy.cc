@@ -5,12 +5,24 @@
 #include "base/probe.h"
 
 namespace snapknn::coordinator {
+namespace {
 
-QuarantinePolicy::QuarantinePolicy(Duration failure_timeout, Membership& membership)
+// Limits do not change by themselves, so waiting gains nothing.
+bool DetectsTransientFaults(Detector detector) {
+  return detector != Detector::kLowLimit && detector != Detector::kUndersizedDisk;
+}
+
+}  // namespace
+
+QuarantinePolicy::QuarantinePolicy(Duration failure_timeout, Membership& membership,
+                                   CostEstimator estimate_cost)
     : QuarantinePolicy(failure_timeout, membership.GetHeartbeatInterval(), membership.GetRecords(),
                        {std::bind_front(&Membership::QuarantineNodes, &membership),
                         std::bind_front(&Membership::AdmitNode, &membership),
-                        std::bind_front(&Membership::EndQuarantines, &membership)}) {}
+                        std::bind_front(&Membership::EndQuarantines, &membership),
+                        std::bind_front(&Membership::DeferEviction, &membership),
+                        std::bind_front(&Membership::CanSpareNode, &membership)},
+                       std::move(estimate_cost)) {}
 
 QuarantinePolicy::Threshold QuarantinePolicy::GetThreshold(Detector detector,
                                                            const HealthReport& report) const {
@@ -59,8 +71,56 @@ bool QuarantinePolicy::UpdateSeries(Detector detector, const HealthReport& repor
   }
   // A node that has stopped altogether is left to the failure timeout.
   if (detector == Detector::kActiveTests && record.last_heartbeat < series.start_time) return false;
+  if (!record.quarantine && DetectsTransientFaults(detector)) AddFaultTime(report);
   const Threshold threshold = GetThreshold(detector, report);
-  return series.report_count >= threshold.min_report_count && duration >= threshold.min_duration;
+  return series.report_count >= threshold.min_report_count && duration >= threshold.min_duration &&
+         !TryDeferEviction(detector, report);
+}
+
+void QuarantinePolicy::AddFaultTime(const HealthReport& report) {
+  // A node that is faulty for over a fifth of the time accumulates fault time without a bound.
+  constexpr int kDecayDivisor = 4;
+  FaultTime& fault_time = fault_times_[report.process->name()];
+  if (fault_time.incarnation != report.process->incarnation())
+    fault_time = {report.process->incarnation(), 0s, report.start_time};
+  // A shorter gap lies within one fault: the speed tests of a slow node time out, or are inconclusive.
+  if (const Duration gap = report.start_time - fault_time.end_time; gap > 2 * failure_timeout_) {
+    fault_time.duration = std::max<Duration>(fault_time.duration - gap / kDecayDivisor, 0s);
+    fault_time.end_time = report.start_time;
+  }
+  const Duration end_time = std::max(fault_time.end_time, report.end_time);
+  fault_time.duration += end_time - std::exchange(fault_time.end_time, end_time);
+}
+
+bool QuarantinePolicy::TryDeferEviction(Detector detector, const HealthReport& report) {
+  const std::string& name = report.process->name();
+  if (records_.at(name).quarantine) return false;
+  if (!actions_.can_spare_node(name, report.fault)) {
+    // No eviction could have saved this time, so it is no reason to discard a round once one is possible.
+    fault_times_[name].duration = 0s;
+    return false;
+  }
+  if (DetectsTransientFaults(detector)) {
+    const EvictionCost cost = estimate_cost_(*report.process);
+    const Duration fault_duration = fault_times_.at(name).duration;
+    // A round that waits for the node grows as fast as the fault time, so that part is no reason to keep it.
+    const Duration remaining_duration = cost.recovery_duration +
+                                        std::max<Duration>(cost.uncommitted_duration - fault_duration, 0s) -
+                                        fault_duration;
+    if (remaining_duration > 0s) {
+      actions_.defer_eviction(name, report.fault, remaining_duration);
+      return true;
+    }
+  }
+  // A node that calls do not reach answers no lookups either.
+  return detector != Detector::kPing && TryKeepOnlyCopies(name, report.fault);
+}
+
+bool QuarantinePolicy::TryKeepOnlyCopies(const std::string& name, const pb::NodeFault& fault) {
+  const Membership::NodeRecord& record = records_.at(name);
+  if (record.quarantine || !estimate_cost_(record.member).fails_lookups) return false;
+  actions_.defer_eviction(name, fault, std::nullopt);
+  return true;
 }
 
 bool QuarantinePolicy::AddReport(Detector detector, const HealthReport& report) {
@@ -108,10 +168,14 @@ bool QuarantinePolicy::AddPartition(const std::vector<std::string>& names) {
 }
 
 void QuarantinePolicy::AddRepeatedFailures(const std::string& name, const pb::NodeFault& fault) {
-  if (actions_.quarantine_nodes({name}, fault)) return;
+  if (TryKeepOnlyCopies(name, fault) || actions_.quarantine_nodes({name}, fault)) return;
   // An earlier choice may have been the wrong end of a link.
   actions_.end_quarantines();
   if (actions_.quarantine_nodes({name}, fault)) CountProbe("quarantine_replaced");
+}
+
+void QuarantinePolicy::AddLastingFault(const std::string& name, const pb::NodeFault& fault) {
+  if (!TryKeepOnlyCopies(name, fault)) actions_.quarantine_nodes({name}, fault);
 }
 
 bool QuarantinePolicy::IsSuspect(const Membership::NodeRecord& record, Duration now) const {

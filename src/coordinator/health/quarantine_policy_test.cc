@@ -39,15 +39,21 @@ class QuarantinePolicyTest : public testing::Test {
 
   Duration time_{};
   size_t max_quarantine_count_ = 3;
+  EvictionCost cost_;
+  std::optional<Duration> remaining_duration_;  // Of the last deferral.
   std::map<std::string, Membership::NodeRecord> records_;
-  QuarantinePolicy policy_{3s,
-                           500ms,
-                           records_,
-                           {[this](const auto& names, const auto&) { return QuarantineNodes(names); },
-                            [this](const std::string& name) { records_[name].quarantine.reset(); },
-                            [this] {
-                              for (auto& [name, record] : records_) record.quarantine.reset();
-                            }}};
+  QuarantinePolicy policy_{
+      3s,
+      500ms,
+      records_,
+      {[this](const auto& names, const auto&) { return QuarantineNodes(names); },
+       [this](const std::string& name) { records_[name].quarantine.reset(); },
+       [this] {
+         for (auto& [name, record] : records_) record.quarantine.reset();
+       },
+       [this](const auto&, const auto&, auto duration) { remaining_duration_ = duration; },
+       [this](const auto&, const auto&) { return ListQuarantinedNames().size() < max_quarantine_count_; }},
+      [this](const pb::Member&) { return cost_; }};
 };
 
 TEST_F(QuarantinePolicyTest, APassedReportRestartsTheMinimumDuration) {
@@ -70,6 +76,50 @@ TEST_F(QuarantinePolicyTest, ASeriesCoversOneDetectorAndOneProcess) {
   records_["a"].member.set_incarnation(100);
   EXPECT_FALSE(policy_.AddReport(Detector::kDisk, {&old_process, CreateFault("it is slow"), 0s, 3s}));
   EXPECT_FALSE(policy_.AddReport(Detector::kDisk, CreateReport("a", 3s)));
+}
+
+TEST_F(QuarantinePolicyTest, ANodeStaysUntilItsFaultHasCostAsMuchAsItsEviction) {
+  for (Duration time = 0s; time <= 30s; time += 1s) {
+    EXPECT_THAT(ListQuarantinedNames(), IsEmpty());
+    // The round had run for 20 s, and now waits for the node.
+    cost_ = {.uncommitted_duration = 20s + time, .recovery_duration = 10s};
+    policy_.AddReport(Detector::kDisk, CreateReport("a", time));
+  }
+  EXPECT_EQ(remaining_duration_, 1s);
+  EXPECT_THAT(ListQuarantinedNames(), ElementsAre("a"));
+}
+
+TEST_F(QuarantinePolicyTest, TheTimeInWhichTheClusterNeedsANodeDoesNotCount) {
+  cost_.recovery_duration = 10s;
+  for (Duration time = 0s; time <= 70s; time += 1s) {
+    EXPECT_THAT(ListQuarantinedNames(), IsEmpty());
+    max_quarantine_count_ = time > 60s ? 1 : 0;
+    policy_.AddReport(Detector::kDisk, CreateReport("a", time));
+  }
+  EXPECT_THAT(ListQuarantinedNames(), ElementsAre("a"));
+}
+
+TEST_F(QuarantinePolicyTest, FrequentFaultsAddUpAndRareOnesDoNot) {
+  cost_.recovery_duration = 20s;
+  for (Duration time = 0s; time < 10min; time += 1s) {
+    policy_.AddReport(Detector::kDisk, CreateReport("a", time, time % 15s <= 5s ? "it is slow" : ""));
+    policy_.AddReport(Detector::kDisk, CreateReport("b", time, time % 30s <= 5s ? "it is slow" : ""));
+  }
+  EXPECT_THAT(ListQuarantinedNames(), ElementsAre("a"));
+}
+
+TEST_F(QuarantinePolicyTest, TheOnlyCopyOfAShardStaysUnlessItIsUnreachable) {
+  cost_.fails_lookups = true;
+  for (Duration time = 0s; time < 1min; time += 1s) {
+    for (const Detector detector : {Detector::kDisk, Detector::kUndersizedDisk, Detector::kActiveTests})
+      EXPECT_FALSE(policy_.AddReport(detector, CreateReport("a", time)));
+  }
+  policy_.AddRepeatedFailures("a", CreateFault("its steps fail"));
+  policy_.AddLastingFault("a", CreateFault("it loses rows"));
+  EXPECT_THAT(ListQuarantinedNames(), IsEmpty());
+  for (const Duration time : {60s, 61s})
+    policy_.AddPingFailures(std::array{CreateReport("a", time)}, 3, "coordinator");
+  EXPECT_THAT(ListQuarantinedNames(), ElementsAre("a"));
 }
 
 TEST_F(QuarantinePolicyTest, AnOmittedNodeHasNoFault) {

@@ -95,6 +95,9 @@ LogRange ChooseLogRange(const ClusterState& state, const ClusterConfig& config, 
       const bool fits = load <= free_bytes && holder_bytes <= tuning.max_round_load_bytes;
       if (!fits && !range.entries.empty()) return range;
       range.entries.push_back(entry);
+      range.load_bytes = std::min<double>(
+          tuning.max_round_load_bytes,
+          std::max({range.load_bytes, tuning.max_round_load_bytes - free_bytes + load, holder_bytes}));
       if (!fits || first_row > 0) {
         range.slice.emplace().set_first_row(first_row);
         range.slice->set_max_bytes(free_bytes);

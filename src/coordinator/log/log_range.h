@@ -11,6 +11,8 @@ namespace snapknn::coordinator {
 struct LogRange {
   std::vector<pb::LogEntry> entries;
   std::optional<pb::StepRequest::Scatter::Slice> slice;  // If it is set, it limits the last entry.
+  // The range shrinks if Tuning::max_round_load_bytes is below this value. For a slice, it is an upper bound.
+  double load_bytes = 0;
 };
 
 // What the log's consumed part is after a round.

@@ -18,12 +18,13 @@ namespace {
 constexpr int kMinProbation = 3;
 constexpr int kMaxProbation = kMinProbation << 8;
 constexpr int kRecurrenceWindow = 20;
+constexpr int kFaultLifetime = 2;  // Of a fault that has caused no quarantine.
 
 // Returns the fault that a process had before its first heartbeat of this term, if any.
 pb::NodeFault GetEarlierFault(const Membership::NodeRecord& record, const pb::HeartbeatRequest& request) {
   if (record.crash_count > 1)
     return CreateFault(fmt::format("it has crashed {} times in a row", record.crash_count));
-  return request.fault();
+  return request.fault().is_eviction_deferred() ? pb::NodeFault() : request.fault();
 }
 
 }  // namespace
@@ -212,7 +213,7 @@ Duration Membership::GetHeartbeatDelay(const NodeRecord& record) const {
 }
 
 std::string Membership::GetFault(const NodeRecord& record) const {
-  return record.quarantine || term_.GetTime() - record.fault_time < 2 * failure_timeout_
+  return record.quarantine || term_.GetTime() - record.fault_time < kFaultLifetime * failure_timeout_
              ? record.fault.cause()
              : "";
 }
@@ -305,13 +306,13 @@ bool Membership::HasJoiningNode() const {
   return ListResponsiveMembers().size() > state_.topology->GetLiveNodes().size();
 }
 
-bool Membership::HasEnoughNodes() const {
+bool Membership::HasEnoughNodes(std::string_view absent_name) const {
   uint32_t member_count = 0;
   std::vector<rpc::NodeId> responsive_nodes;
   for (const auto& [name, record] : records_) {
     if (!IsMember(record.member)) continue;
     ++member_count;
-    if (IsSendingHeartbeats(record) && !record.quarantine)
+    if (IsSendingHeartbeats(record) && !record.quarantine && name != absent_name)
       responsive_nodes.push_back(state_.topology->FindNode(name));
   }
   return 2 * responsive_nodes.size() > member_count &&
@@ -328,6 +329,11 @@ bool Membership::CanSpareSlowNode() const {
   return std::ranges::count_if(records_, is_slow) < std::max<ptrdiff_t>(1, std::ssize(records_) / 10);
 }
 
+bool Membership::CanSpareNode(const std::string& name, const pb::NodeFault& fault) const {
+  if (!IsMember(records_.at(name).member)) return state_.topology != nullptr;
+  return (fault.kind() != pb::NodeFault::SLOWNESS || CanSpareSlowNode()) && HasEnoughNodes(name);
+}
+
 bool Membership::QuarantineNodes(const std::vector<std::string>& names, const pb::NodeFault& fault) {
   const Duration now = term_.GetTime();
   const bool is_allowed = fault.kind() != pb::NodeFault::SLOWNESS || CanSpareSlowNode();
@@ -338,6 +344,7 @@ bool Membership::QuarantineNodes(const std::vector<std::string>& names, const pb
       spdlog::warn("{} cannot join, because {}", name, fault.cause());
     record.fault = fault;
     record.fault_time = now;
+    record.eviction_obstacle = "cannot be spared";
     if (record.quarantine) {
       record.quarantine->probation = std::max(record.quarantine->probation, kMinProbation * failure_timeout_);
       continue;
@@ -359,6 +366,25 @@ bool Membership::QuarantineNodes(const std::vector<std::string>& names, const pb
     spdlog::warn("continuing without {}, because {}", record->member.name(), fault.cause());
   }
   return true;
+}
+
+void Membership::DeferEviction(const std::string& name, const pb::NodeFault& fault,
+                               std::optional<Duration> remaining_duration) {
+  NodeRecord& record = records_.at(name);
+  const bool is_new =
+      !IsEvictionDeferred(record) || record.awaits_replacements == remaining_duration.has_value();
+  record.fault = fault;
+  record.fault.set_is_eviction_deferred(true);
+  record.fault_time = term_.GetTime();
+  deferral_end_time_ = record.fault_time + kFaultLifetime * failure_timeout_;
+  record.awaits_replacements = !remaining_duration;
+  record.eviction_obstacle =
+      remaining_duration ? fmt::format("is kept for another {} s, as its eviction would cost more",
+                                       std::chrono::ceil<std::chrono::seconds>(*remaining_duration).count())
+                         : "is kept until its shards have other copies";
+  if (!is_new) return;
+  CountProbe(remaining_duration ? "eviction_deferred" : "only_copy_kept");
+  spdlog::warn("{} is faulty but {}, because {}", name, record.eviction_obstacle, fault.cause());
 }
 
 void Membership::AdmitNode(const std::string& name) {

@@ -31,6 +31,9 @@ class Membership {
     // The newest fault, and when it was last seen. GetFault says whether it is current.
     pb::NodeFault fault;
     Duration fault_time{};
+    // Why that fault has caused no quarantine. It completes the sentence "The node is faulty but ...".
+    std::string eviction_obstacle;
+    bool awaits_replacements = false;  // The obstacle is that it holds the only copies of some shards.
     // The last probation that the process has passed, and when.
     Duration passed_probation{};
     Duration probation_end_time{};
@@ -106,12 +109,23 @@ class Membership {
   // Records `fault`, and keeps the nodes out of the placement until AdmitNode. Returns false, and quarantines
   // none, if too few nodes would remain.
   bool QuarantineNodes(const std::vector<std::string>& names, const pb::NodeFault& fault);
+  // Records `fault` for a node that stays for up to `remaining_duration`. Without that, it stays until other
+  // nodes hold its shards.
+  void DeferEviction(const std::string& name, const pb::NodeFault& fault,
+                     std::optional<Duration> remaining_duration);
+  bool IsEvictionDeferred(const NodeRecord& record) const {
+    return record.fault.is_eviction_deferred() && !record.quarantine && !GetFault(record).empty();
+  }
+  // Returns whether that may hold for any node.
+  bool HasDeferredEviction() const { return term_.GetTime() < deferral_end_time_; }
   void AdmitNode(const std::string& name);
   // Makes the process of a node that is a member again pass the tests, like one that has just arrived.
   void ScreenUndrainedNode(const std::string& name) { ScreenProcess(records_.at(name), {}); }
   // Returns whether rounds can run without the quarantined nodes, if the unheard nodes prove to be
-  // responsive.
-  bool HasEnoughNodes() const;
+  // responsive. The node with `absent_name` counts as quarantined.
+  bool HasEnoughNodes(std::string_view absent_name = {}) const;
+  // Returns whether QuarantineNodes would succeed for this one node, which is not quarantined yet.
+  bool CanSpareNode(const std::string& name, const pb::NodeFault& fault) const;
   // Ends the quarantines of all members.
   void EndQuarantines();
 
@@ -164,6 +178,7 @@ class Membership {
   const uint64_t failed_coordinator_incarnation_;  // Zero if the previous coordinator has resigned.
   std::optional<rpc::NodeId> suspected_node_;
   Duration next_suspicion_time_{};
+  Duration deferral_end_time_{};
   std::string failed_coordinator_name_;  // Cleared once its timeout has been shortened.
 };
 

@@ -74,6 +74,47 @@ void ApplyCounts(const std::map<NodeId, int64_t>& target_counts, uint32_t shard_
   StoreRuns(owners, group);
 }
 
+// Returns the owners in the group's shard order.
+std::vector<NodeId> ListOwners(const pb::Plan::Group& group, uint32_t shard_count) {
+  std::vector<NodeId> owners;
+  for (const auto [node, count] : rpc::ListOwnerRuns(group, shard_count))
+    owners.insert(owners.end(), count, node);
+  return owners;
+}
+
+// Returns placement.plan after the unfinished moves of `previous` whose destinations are still eligible, or
+// nothing if there are none.
+std::optional<pb::Plan> ApplyUnfinishedMoves(const pb::Placement& previous, const pb::Placement& placement) {
+  const uint64_t plan_id = placement.plan().id();
+  if (!previous.has_next_plan() || previous.plan().id() != plan_id || previous.next_plan().id() != plan_id)
+    return std::nullopt;
+  std::vector<bool> is_valid_destination;
+  for (int node = 0; node < previous.members_size(); ++node) {
+    const pb::Member& member = placement.members(node);
+    is_valid_destination.push_back(IsEligible(member) &&
+                                   member.incarnation() == previous.members(node).incarnation());
+    // The moves may be those of a drain that has been cancelled.
+    if (is_valid_destination.back() && !IsEligible(previous.members(node))) return std::nullopt;
+  }
+  const uint32_t shard_count = placement.schema().shard_count();
+  std::optional<pb::Plan> plan;
+  for (int region = 0; region < placement.plan().groups_size(); ++region) {
+    const std::vector<NodeId> sources = ListOwners(previous.plan().groups(region), shard_count);
+    const std::vector<NodeId> destinations = ListOwners(previous.next_plan().groups(region), shard_count);
+    std::vector<NodeId> owners = ListOwners(placement.plan().groups(region), shard_count);
+    bool has_move = false;
+    for (uint32_t index = 0; index < shard_count; ++index) {
+      const NodeId destination = destinations[index];
+      if (destination != sources[index] && is_valid_destination[destination])
+        has_move |= std::exchange(owners[index], destination) != destination;
+    }
+    if (!has_move) continue;
+    if (!plan) plan = placement.plan();
+    StoreRuns(owners, *plan->mutable_groups(region));
+  }
+  return plan;
+}
+
 // Balances how many partitions of each region each node owns. A partition's load is its group's weight, so
 // the nodes of a new plan have equal loads. Only the net changes of the counts cause moves.
 //
@@ -381,14 +422,18 @@ void ReplaceLostOwners(const pb::Placement& previous, pb::Placement& placement,
   if (placement.has_next_plan()) replace_owners(*placement.mutable_next_plan());
 }
 
-void RebalanceOwners(pb::Placement& placement, uint32_t max_direct_node_count) {
+void RebalanceOwners(pb::Placement& placement, uint32_t max_direct_node_count,
+                     const pb::Placement& previous) {
   if (placement.has_next_plan() && placement.next_plan().id() != placement.plan().id()) return;
   placement.clear_next_plan();
   const std::vector<NodeId> nodes = ListEligibleNodes(placement);
-  OwnerBalancer balancer(placement, placement.plan(), nodes, max_direct_node_count);
+  const std::optional<pb::Plan> moved_plan = ApplyUnfinishedMoves(previous, placement);
+  OwnerBalancer balancer(placement, moved_plan ? *moved_plan : placement.plan(), nodes,
+                         max_direct_node_count);
   balancer.RemoveOwners([&](NodeId node) { return !std::ranges::binary_search(nodes, node); }, 0);
   balancer.BalanceLoads();
   std::optional<pb::Plan> plan = balancer.BuildPlan();
+  if (!plan) plan = moved_plan;
   if (!plan) return;
   CountProbe("owners_rebalanced");
   *placement.mutable_next_plan() = *std::move(plan);

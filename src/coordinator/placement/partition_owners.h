@@ -25,8 +25,10 @@ void ReplaceLostOwners(const pb::Placement& previous, pb::Placement& placement,
 
 // Sets next_plan to the current plan with owners that leave nothing on ineligible nodes and even out the
 // loads, as far as the fan-out bound allows, or clears it if the current owners are good enough. A next_plan
-// with new regions stays as it is.
-void RebalanceOwners(pb::Placement& placement, uint32_t max_direct_node_count);
+// with new regions stays as it is. The partitions that were moving in `previous` keep their destinations
+// where possible, so that their transfer resumes.
+void RebalanceOwners(pb::Placement& placement, uint32_t max_direct_node_count,
+                     const pb::Placement& previous = pb::Placement::default_instance());
 
 // Returns whether the nodes have changed so much since the plan was made that RebalanceOwners no longer gives
 // even loads with a small fan-out.

@@ -11,21 +11,61 @@ using engine::kPagePositionCount;
 
 PartitionTransfer::PartitionTransfer(std::shared_ptr<const rpc::Topology> topology,
                                      PartitionsByShard partitions, Options options)
-    : topology_(std::move(topology)), partitions_(std::move(partitions)), options_(std::move(options)) {
+    : topology_(std::move(topology)), options_(std::move(options)) {
   if (options_.hot_item_count > 0 && !options_.hot_item_destinations.empty()) {
     CountProbe("hot_items_rebuilt");
-    for (uint32_t shard = 0; shard < topology_->GetShardCount(); ++shard) partitions_[shard].set_shard(shard);
+    for (uint32_t shard = 0; shard < topology_->GetShardCount(); ++shard) partitions[shard].set_shard(shard);
   } else {
     options_.hot_item_destinations.clear();
   }
-  for (auto& [shard, shard_partitions] : partitions_) {
-    std::ranges::sort(*shard_partitions.mutable_regions());
-    // An epoch starts at most one rebuild and one move. Its transfers to standby owners follow the last page
-    // of both, and of each other.
-    shard_partitions.set_transfer_id(2 * topology_->GetEpoch() + (options_.is_move ? 1 : 0));
+  for (const auto& [index, shard_partitions] : partitions) {
+    const ShardTransfer& shard = shards_[index] = PlanShard(shard_partitions);
+    is_resumed_ |= shard.start.position() > 0 || !shard.later_regions.empty();
   }
-  loads_.resize(topology_->GetPlacement().members_size());
-  worst_row_count_ = ComputeWorstRowCount();
+  RestartLoadSample();
+}
+
+// A position is void once the shard has another primary, because that has another order of the rows.
+PartitionTransfer::ShardTransfer PartitionTransfer::PlanShard(const pb::Partitions& partitions) const {
+  ShardTransfer shard;
+  if (const auto id = options_.row_order_ids.find(partitions.shard()); id != options_.row_order_ids.end())
+    shard.start.set_row_order_id(id->second);
+  shard.start.set_run_row_count(ChooseRunRowCount());
+  uint64_t max_position = 0;
+  for (const pb::Partitions::Progress& progress : partitions.progress()) {
+    const pb::PagePosition& installed = progress.installed();
+    if (installed.row_order_id() != shard.start.row_order_id() || installed.position() <= max_position)
+      continue;
+    max_position = installed.position();
+    shard.start.set_run_row_count(installed.run_row_count());
+  }
+  std::map<uint32_t, uint64_t> positions;
+  for (const pb::Partitions::Progress& progress : partitions.progress()) {
+    const pb::PagePosition& installed = progress.installed();
+    if (installed.row_order_id() == shard.start.row_order_id() &&
+        installed.run_row_count() == shard.start.run_row_count())
+      positions[progress.region()] = installed.position();
+  }
+  for (const uint32_t region : partitions.regions()) shard.later_regions.emplace(positions[region], region);
+  // The hot items have one digest for all shards, so they need every page.
+  if (options_.hot_item_destinations.empty() && !shard.later_regions.empty())
+    shard.start.set_position(shard.later_regions.begin()->first);
+  AddReachedRegions(shard);
+  return shard;
+}
+
+bool PartitionTransfer::AddReachedRegions(ShardTransfer& shard) {
+  const auto [first, end] = shard.later_regions.equal_range(shard.start.position());
+  if (first == end) return false;
+  for (auto entry = first; entry != end; ++entry) shard.regions.push_back(entry->second);
+  shard.later_regions.erase(first, end);
+  std::ranges::sort(shard.regions);
+  return true;
+}
+
+uint32_t PartitionTransfer::ChooseRunRowCount() const {
+  constexpr double kMaxRunRowCount = 256;
+  return std::clamp(options_.page_row_count / options_.min_run_count, 1.0, kMaxRunRowCount);
 }
 
 rpc::NodeId PartitionTransfer::GetDestination(uint32_t region, uint32_t shard) const {
@@ -33,52 +73,22 @@ rpc::NodeId PartitionTransfer::GetDestination(uint32_t region, uint32_t shard) c
   return options_.is_move ? topology_->GetIncomingOwner(region, shard) : topology_->GetOwner(region, shard);
 }
 
-std::vector<rpc::NodeId> PartitionTransfer::ListDestinations(const pb::Partitions& partitions) const {
-  std::vector<rpc::NodeId> nodes;
-  for (const uint32_t region : partitions.regions())
-    nodes.push_back(GetDestination(region, partitions.shard()));
-  return nodes;
-}
-
-// The position of a shard is stored on its primary, because only that node knows the order of the rows. A new
-// primary starts from position 0.
-void PartitionTransfer::ResumeMove(const PartitionTransfer& previous) {
-  if (topology_->GetPlacement().next_plan().id() != previous.topology_->GetPlacement().next_plan().id())
-    return;
-  bool is_unchanged = !partitions_.empty();
-  for (auto& [shard, partitions] : partitions_) {
-    const auto found = previous.partitions_.find(shard);
-    const bool is_resumed = found != previous.partitions_.end() &&
-                            std::ranges::equal(found->second.regions(), partitions.regions()) &&
-                            previous.ListDestinations(found->second) == ListDestinations(partitions);
-    is_unchanged &= is_resumed;
-    if (!is_resumed) continue;
-    if (previous.page_count_ > 0) CountProbe("move_resumed");
-    partitions.set_transfer_id(found->second.transfer_id());
-  }
-  if (!is_unchanged) return;
-  page_count_ = previous.page_count_;
-  delivered_row_count_ = previous.delivered_row_count_;
-  sent_width_ = previous.sent_width_;
-  std::ranges::copy(previous.loads_, loads_.begin());
-}
-
-double PartitionTransfer::ComputeWorstRowCount() const {
+void PartitionTransfer::RestartLoadSample() {
+  sent_width_ = 0;
+  loads_.assign(topology_->GetPlacement().members_size(), {});
   std::vector<NodeLoad> loads(loads_.size());
   const double hot_row_count = options_.hot_item_count / topology_->GetShardCount();
-  for (const auto& [shard, partitions] : partitions_) {
-    NodeLoad& sender = loads[topology_->GetPrimary(shard)];
-    sender.sent_row_count += options_.shard_row_count * std::max(1, partitions.regions_size()) +
+  for (const auto& [index, shard] : shards_) {
+    NodeLoad& sender = loads[topology_->GetPrimary(index)];
+    sender.sent_row_count += options_.shard_row_count * std::max<size_t>(1, shard.regions.size()) +
                              hot_row_count * options_.hot_item_destinations.size();
-    for (const rpc::NodeId node : ListDestinations(partitions))
-      loads[node].received_row_count += options_.shard_row_count;
+    for (const uint32_t region : shard.regions)
+      loads[GetDestination(region, index)].received_row_count += options_.shard_row_count;
   }
   for (const rpc::NodeId node : options_.hot_item_destinations)
     loads[node].received_row_count += options_.hot_item_count;
-  double row_count = 0;
-  for (const NodeLoad& load : loads)
-    row_count = std::max({row_count, load.sent_row_count, load.received_row_count});
-  return row_count;
+  worst_row_count_ = 0;
+  for (const NodeLoad& load : loads) worst_row_count_ = std::max(worst_row_count_, load.GetMaxRowCount());
 }
 
 // The first page is within the limit on any data. The pages so far are a sample for the next one, whose width
@@ -88,15 +98,13 @@ uint64_t PartitionTransfer::ChoosePageWidth() const {
   double width = kPagePositionCount * options_.page_row_count / (1 + worst_row_count_);
   if (sent_width_ > 0) {
     double row_count = options_.page_row_count / kMaxWidthRatio;
-    for (const NodeLoad& load : loads_)
-      row_count = std::max({row_count, load.read_row_count, load.sent_row_count, load.received_row_count});
+    for (const NodeLoad& load : loads_) row_count = std::max(row_count, load.GetMaxRowCount());
     width = std::max(width, sent_width_ * options_.page_row_count / row_count);
   }
   return static_cast<uint64_t>(std::clamp<double>(width, 1, kPagePositionCount));
 }
 
 std::map<rpc::NodeId, pb::StepRequest> PartitionTransfer::CreateStep(bool sends_page) {
-  constexpr double kMaxRunRowCount = 256;
   pb::StepRequest::TransferPartitions transfer;
   if (install_) *transfer.mutable_install() = *std::exchange(install_, std::nullopt);
   if (!options_.is_move && !options_.is_standby && !HasUnsentPages()) {
@@ -110,49 +118,91 @@ std::map<rpc::NodeId, pb::StepRequest> PartitionTransfer::CreateStep(bool sends_
     pb::StepRequest& request = requests.at(GetDestination(digest.region(), digest.shard()));
     *request.mutable_transfer_partitions()->mutable_install()->add_partition_digests() = std::move(digest);
   }
-  if (!sends_page || !HasUnsentPages()) return requests;
+  for (auto& [node, partitions] : std::exchange(incomplete_partitions_, {})) {
+    auto& install = *requests.at(node).mutable_transfer_partitions()->mutable_install();
+    for (auto& [shard, shard_partitions] : partitions)
+      *install.add_partitions() = std::move(shard_partitions);
+  }
+  if (sends_page && HasUnsentPages()) AddPage(requests);
+  return requests;
+}
 
+void PartitionTransfer::AddPage(std::map<rpc::NodeId, pb::StepRequest>& requests) {
+  bool has_further_regions = false;
+  for (auto& [index, shard] : shards_) has_further_regions |= AddReachedRegions(shard);
+  if (has_further_regions) {
+    CountProbe("partitions_caught_up");
+    RestartLoadSample();
+  }
   pb::StepRequest::TransferPartitions::Send send;
   send.set_is_move(options_.is_move);
   send.set_is_standby(options_.is_standby);
   send.set_page_tag(++page_count_ % 2);
   send.set_width(ChoosePageWidth());
-  send.set_run_row_count(std::clamp(options_.page_row_count / options_.min_run_count, 1.0, kMaxRunRowCount));
+  send.set_run_row_count(ChooseRunRowCount());
   send.mutable_hot_item_destinations()->Assign(options_.hot_item_destinations.begin(),
                                                options_.hot_item_destinations.end());
-  for (const auto& [shard, partitions] : partitions_) {
-    auto& node_transfer = *requests.at(topology_->GetPrimary(shard)).mutable_transfer_partitions();
+  double page_width_sum = 0;
+  double remaining_width_sum = 0;
+  for (auto& [index, shard] : shards_) {
+    const uint64_t first_position = shard.start.position();
+    const uint64_t end_position =
+        std::min(first_position + send.width(),
+                 shard.later_regions.empty() ? kPagePositionCount : shard.later_regions.begin()->first);
+    shard.start.set_position(end_position);
+    page_width_sum += end_position - first_position;
+    remaining_width_sum += kPagePositionCount - end_position;
+
+    auto& node_transfer = *requests.at(topology_->GetPrimary(index)).mutable_transfer_partitions();
     if (!node_transfer.has_send()) *node_transfer.mutable_send() = send;
-    *node_transfer.mutable_send()->add_partitions() = partitions;
+    pb::Partitions& partitions = *node_transfer.mutable_send()->add_partitions();
+    partitions.set_shard(index);
+    partitions.mutable_regions()->Assign(shard.regions.begin(), shard.regions.end());
+    // An epoch starts at most one rebuild and one move. Its transfers to standby owners follow the last page
+    // of both, and of each other.
+    partitions.set_transfer_id(2 * topology_->GetEpoch() + (options_.is_move ? 1 : 0));
+    if (shard.start.row_order_id() == 0) continue;
+    partitions.set_first_position(first_position);
+    *partitions.mutable_page_end() = shard.start;
+    if (end_position == kPagePositionCount) continue;
+    for (const uint32_t region : shard.regions) {
+      pb::Partitions& incomplete = incomplete_partitions_[GetDestination(region, index)][index];
+      incomplete.set_shard(index);
+      incomplete.add_regions(region);
+      *incomplete.mutable_page_end() = shard.start;
+    }
   }
   sent_width_ += send.width();
   install_.emplace();
   install_->set_is_move(options_.is_move);
   install_->set_is_standby(options_.is_standby);
   install_->set_page_tag(send.page_tag());
-  install_->set_upcoming_ratio(
-      static_cast<double>(kPagePositionCount - std::min(kPagePositionCount, sent_width_)) / send.width());
-  return requests;
+  install_->set_upcoming_ratio(remaining_width_sum / page_width_sum);
 }
 
-void PartitionTransfer::RecordStep(const std::map<rpc::NodeId, pb::StepReply>& replies) {
+double PartitionTransfer::RecordStep(const std::map<rpc::NodeId, pb::StepReply>& replies) {
   // A row that is not read costs about this share of one that is.
   constexpr double kTestedRowWeight = 1.0 / 32;
+  std::vector<NodeLoad> step_loads(loads_.size());
   for (const auto& [node, reply] : replies) {
     const pb::PageReport& page = reply.page();
-    loads_[node].read_row_count += page.read_row_count() + kTestedRowWeight * page.tested_row_count();
-    for (const pb::PageReport::Delivery& delivery : page.deliveries()) {
-      loads_[node].sent_row_count += delivery.row_count();
-      loads_[delivery.node()].received_row_count += delivery.row_count();
-      delivered_row_count_ += delivery.row_count();
+    for (std::vector<NodeLoad>* loads : {&loads_, &step_loads}) {
+      (*loads)[node].read_row_count += page.read_row_count() + kTestedRowWeight * page.tested_row_count();
+      for (const pb::PageReport::Delivery& delivery : page.deliveries()) {
+        (*loads)[node].sent_row_count += delivery.row_count();
+        (*loads)[delivery.node()].received_row_count += delivery.row_count();
+      }
     }
+    for (const pb::PageReport::Delivery& delivery : page.deliveries())
+      delivered_row_count_ += delivery.row_count();
     for (const uint32_t shard : page.completed_shards()) {
-      partitions_.erase(shard);
+      shards_.erase(shard);
       install_->add_completed_shards(shard);
     }
     std::ranges::copy(page.partition_digests(), std::back_inserter(partition_digests_));
     engine::RowDigest::DecodeDigest(page.hot_item_digest()).AddToMessage(hot_item_digest_);
   }
+  return std::ranges::max(step_loads, {}, &NodeLoad::GetMaxRowCount).GetMaxRowCount();
 }
 
 }  // namespace snapknn::coordinator

@@ -19,6 +19,10 @@ class ShardMoves {
 
   // Returns whether a new epoch would switch in a copy. The first loaded copy waits `batch_delay` for others.
   bool IsSwitchDue(const rpc::Topology& topology, Duration now, Duration batch_delay) const;
+  bool HasLoadedTarget(const rpc::Topology& topology, uint32_t shard) const {
+    return HasCopy(loaded_copies_, topology, topology.GetTargetPrimary(shard), shard) ||
+           HasCopy(loaded_copies_, topology, topology.GetTargetBackup(shard), shard);
+  }
 
   // Sets the holders and the targets of the shards in `placement`, which follows `previous` and has its live
   // members. A shard keeps one of its live copies, which serves lookups while the nodes learn of the others.

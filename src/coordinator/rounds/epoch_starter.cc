@@ -11,6 +11,20 @@
 #include "coordinator/placement/standby_owners.h"
 
 namespace snapknn::coordinator {
+namespace {
+
+// A node knows the size only as of its last step.
+pb::RoundSize MergeAbortedRoundSizes(const StepResult& configuration) {
+  pb::RoundSize size;
+  for (const auto& [node, reply] : configuration.replies) {
+    size.set_log_bytes(std::max(size.log_bytes(), reply.aborted_round_size().log_bytes()));
+    size.set_expiry_count(std::max(size.expiry_count(), reply.aborted_round_size().expiry_count()));
+    size.set_search_count(std::max(size.search_count(), reply.aborted_round_size().search_count()));
+  }
+  return size;
+}
+
+}  // namespace
 
 Task<> EpochStarter::WaitForNodes() {
   // If a known failure explains the end of the epoch, the other nodes' usual heartbeats suffice. Otherwise
@@ -59,14 +73,36 @@ void EpochStarter::RecordSuccessfulRound() {
 
 void EpochStarter::RecordCopies(const pb::Member& process, const pb::CopyReport& report) {
   const rpc::Topology& topology = *state_.topology;
-  if (!membership_.IsLive(process) || report.epoch() != topology.GetEpoch()) return;
-  shard_moves_.RecordReport(topology, topology.FindNode(process.name()), report, term_.GetTime());
-  if (report.has_standbys())
-    mover_.GetStandbys().RecordReport(topology.FindNode(process.name()), report.standbys());
+  if (!membership_.IsLive(process)) return;
+  SwitchInReplacements(process);
+  if (report.epoch() != topology.GetEpoch()) return;
+  const rpc::NodeId node = topology.FindNode(process.name());
+  shard_moves_.RecordReport(topology, node, report, term_.GetTime());
+  if (report.has_standbys()) {
+    mover_.GetStandbys().RecordReport(node, report.standbys());
+    eviction_costs_.RecordConfiguredNode(node);
+  }
+  if (!membership_.HasDeferredEviction()) eviction_costs_.UpdateTransferSpeed();
   if (report.is_scratch_file_faulty())
-    membership_.QuarantineNodes({process.name()},
-                                CreateFault("its disk keeps losing rows of its scratch file"));
+    health_.ReportLastingFault(process, CreateFault("its disk keeps losing rows of its scratch file"));
   if (report.has_lost_state()) steps_.EndEpoch();
+}
+
+void EpochStarter::SwitchInReplacements(const pb::Member& process) {
+  const rpc::NodeId node = state_.topology->FindNode(process.name());
+  if (!membership_.GetRecords().at(process.name()).awaits_replacements ||
+      !membership_.IsEvictionDeferred(membership_.GetRecords().at(process.name())) ||
+      !steps_.GetBusyNodes().contains(node))
+    return;
+  bool has_loaded_copy = false;
+  for (const uint32_t shard : eviction_costs_.ListOnlyCopies(node)) {
+    if (state_.topology->GetPrimary(shard) != state_.topology->GetBackup(shard)) continue;
+    if (!shard_moves_.HasLoadedTarget(*state_.topology, shard)) return;
+    has_loaded_copy = true;
+  }
+  if (!has_loaded_copy) return;
+  CountProbe("epoch_ended_for_replacements");
+  steps_.EndEpoch();
 }
 
 bool EpochStarter::HoldsShare(const pb::Member& process) const {
@@ -105,7 +141,7 @@ bool EpochStarter::IsDrained(rpc::NodeId node) const {
   const rpc::Topology& topology = *state_.topology;
   const pb::Placement& placement = topology.GetPlacement();
   const pb::Member& member = topology.GetMember(node);
-  if (!member.is_draining() || member.is_retired() || placement.has_next_plan()) return false;
+  if (!member.is_draining() || member.is_retired()) return false;
   return !OwnsRows(placement, node) && repair_.AreCopiesReplaced(node);
 }
 
@@ -281,14 +317,15 @@ void EpochStarter::BuildPlacement(Transaction& transaction) {
   }
   if (!is_new) {
     ReplaceLostOwners(state_.topology->GetPlacement(), placement, term_.GetTuning().max_direct_node_count);
-    RebalanceOwners(placement, term_.GetTuning().max_direct_node_count);
+    RebalanceOwners(placement, term_.GetTuning().max_direct_node_count, state_.topology->GetPlacement());
     replanner_.ChooseMovingShards(placement);
   }
   AssignStandbyOwners(is_new ? pb::Placement::default_instance() : state_.topology->GetPlacement(), placement,
                       term_.GetTuning().max_direct_node_count);
   membership_.ProposePlacement(placement);
   transaction.PutRow(state_.placement, 0, std::move(placement));
-  transaction.RunAfterAllChanges([this] {
+  transaction.RunAfterAllChanges([this, previous = state_.topology] {
+    eviction_costs_.BeginEpoch(previous);
     has_new_placement_ = true;
     are_shards_loaded_ = false;
     repair_.UpdateAvailability();
@@ -331,6 +368,8 @@ Task<> EpochStarter::StartEpoch() {
   const StepResult configuration = co_await steps_.RunStep(std::move(request));
   are_shards_loaded_ = true;
   loaded_topology_ = topology;
+  eviction_costs_.RecordConfiguration(configuration);
+  aborted_round_size_ = MergeAbortedRoundSizes(configuration);
   phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRebuild, "partitions to be built");
   co_await mover_.StartEpoch(configuration);
   if (!has_new_drain_ && !topology->HasMovingShards() && !topology->GetPlacement().has_next_plan())

@@ -5,6 +5,7 @@
 #include "coordinator/membership/domain_policy.h"
 #include "coordinator/placement/shard_moves.h"
 #include "coordinator/rounds/evacuation_planner.h"
+#include "coordinator/rounds/eviction_cost_model.h"
 #include "coordinator/rounds/partition_mover.h"
 #include "coordinator/rounds/replanner.h"
 #include "coordinator/segments/segment_repair.h"
@@ -35,6 +36,9 @@ class EpochStarter {
   // Adds the placement to `reply` if the process lacks it, and will get no configure step.
   void AddPlacement(const pb::HeartbeatRequest& request, pb::HeartbeatReply& reply) const;
   PartitionMover& GetPartitionMover() { return mover_; }
+  const EvictionCostModel& GetEvictionCosts() const { return eviction_costs_; }
+  // Returns the size of the last attempt at the next round, as the nodes have reported it to this epoch.
+  const pb::RoundSize& GetAbortedRoundSize() const { return aborted_round_size_; }
 
   // Returns whether a new placement would improve on the current one.
   bool IsPlacementOutdated();
@@ -51,7 +55,7 @@ class EpochStarter {
   // Returns the live draining nodes if the other members lack a live majority.
   std::vector<rpc::NodeId> ListBlockedDrains() const;
   void RecordSuccessfulRound();
-  // Ends the epoch if the process has lost state.
+  // Ends the epoch if the process has lost state, or if that lets a faulty node be evicted.
   void RecordCopies(const pb::Member& process, const pb::CopyReport& report);
 
   // Returns whether an epoch of this term has loaded the whole share of `process`, and left no shard to copy
@@ -79,6 +83,9 @@ class EpochStarter {
   pb::StepRequest::Configure CreateConfiguration(const rpc::Topology& topology) const;
   // Throws Error(kInvalid) if no member has `name`.
   rpc::NodeId GetNodeByName(const std::string& name) const;
+  // Ends the epoch if a step waits for `process`, which stays only until the loaded replacements of its only
+  // copies are switched in. The step might never end otherwise.
+  void SwitchInReplacements(const pb::Member& process);
   bool IsDrained(rpc::NodeId node) const;
   bool IsResponsive(rpc::NodeId node) const;
   bool HasMajorityWithout(std::span<const rpc::NodeId> removed_nodes) const;
@@ -98,6 +105,8 @@ class EpochStarter {
   DomainPolicy& domains_;
   const Capacity& capacity_;
   PartitionMover mover_;
+  EvictionCostModel eviction_costs_{term_, state_, phases_, membership_, mover_};
+  pb::RoundSize aborted_round_size_;
   EvacuationPlanner evacuations_{state_, membership_, capacity_, repair_};
   bool has_new_placement_ = false;  // One was committed after the last call of WaitForNodes.
   bool are_shards_loaded_ = false;

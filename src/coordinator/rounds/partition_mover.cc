@@ -34,12 +34,8 @@ PartitionTransfer::Options PartitionMover::CreateOptions(bool is_move) const {
       .page_row_count = std::max(1.0, page_bytes / GetRowBytes(term_.GetConfig())),
       .shard_row_count = row_count / state_.topology->GetShardCount(),
       .hot_item_count = static_cast<double>(std::max(totals.hot_item_count(), published.hot_item_count())),
-      .min_run_count = tuning.min_page_run_count};
-}
-
-Task<> PartitionMover::RunTransferStep(PartitionTransfer& transfer, bool sends_page) {
-  transfer.RecordStep((co_await steps_.RunStep(transfer.CreateStep(sends_page))).replies);
-  CountProbe("transfer_step");
+      .min_run_count = tuning.min_page_run_count,
+      .row_order_ids = row_order_ids_};
 }
 
 void PartitionMover::LogTransfer(std::string_view verb, const PartitionTransfer& transfer,
@@ -51,7 +47,12 @@ void PartitionMover::LogTransfer(std::string_view verb, const PartitionTransfer&
 
 Task<> PartitionMover::StartEpoch(const StepResult& configuration) {
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
-  std::optional<PartitionTransfer> previous_move = std::exchange(move_, std::nullopt);
+  move_.reset();
+  row_order_ids_.clear();
+  for (const auto& [node, reply] : configuration.replies) {
+    for (const pb::StepReply::RowOrder& order : reply.row_orders())
+      row_order_ids_[order.shard()] = order.id();
+  }
   standbys_.StartEpoch(configuration);
   PartitionsByShard missing;
   PartitionsByShard incoming;
@@ -64,21 +65,19 @@ Task<> PartitionMover::StartEpoch(const StepResult& configuration) {
     if (reply.is_missing_hot_items()) options.hot_item_destinations.push_back(node);
   }
 
-  if (!missing.empty() || !options.hot_item_destinations.empty()) {
-    // A member may have lost its pages, and the rebuild overwrites the positions on the primaries.
-    if (previous_move && previous_move->HasUnsentPages() && previous_move->GetPageCount() > 0)
-      CountProbe("rebuild_during_move");
-    previous_move.reset();
+  const bool needs_rebuild = !missing.empty() || !options.hot_item_destinations.empty();
+  if (needs_rebuild) {
     const Duration start_time = term_.GetTime();
     PartitionTransfer rebuild(topology, std::move(missing), std::move(options));
-    while (rebuild.HasUnsentPages()) co_await RunTransferStep(rebuild, /*sends_page=*/true);
-    co_await RunTransferStep(rebuild, /*sends_page=*/false);
+    if (rebuild.IsResumed()) CountProbe("rebuild_resumed");
+    while (rebuild.HasUnsentPages()) co_await pages_.RunStep(rebuild, /*sends_page=*/true);
+    co_await pages_.RunStep(rebuild, /*sends_page=*/false);
     if (rebuild.GetPageCount() > 2) CountProbe("paged_rebuild");
     LogTransfer("rebuilt", rebuild, start_time);
   }
 
   move_.emplace(topology, std::move(incoming), CreateOptions(/*is_move=*/true));
-  if (previous_move && move_epoch_ + 1 == topology->GetEpoch()) move_->ResumeMove(*previous_move);
+  if (move_->IsResumed()) CountProbe(needs_rebuild ? "rebuild_during_move" : "move_resumed");
   move_epoch_ = topology->GetEpoch();
   stale_nodes_ = ListStaleNodes(configuration);
 }
@@ -114,12 +113,9 @@ Task<> PartitionMover::DropOrMovePage() {
   phases_.SetPhase(Phase::kReplan, "partitions to move");
   PartitionTransfer move = *std::exchange(move_, std::nullopt);
   if (move.GetPageCount() == 0) move_start_time_ = term_.GetTime();
-  // A round may follow, which would outdate the page, so the page is installed at once.
-  for (const bool sends_page : {true, false}) {
-    if (const std::optional<Error> error = co_await CatchError(RunTransferStep(move, sends_page))) {
-      CountProbe("move_page_failed");
-      throw Error(*error);
-    }
+  if (const std::optional<Error> error = co_await CatchError(pages_.RunPage(move))) {
+    CountProbe("move_page_failed");
+    throw Error(*error);
   }
   if (move.HasUnsentPages()) CountProbe("paged_move");
   if (!move.HasUnsentPages()) LogTransfer("moved", move, move_start_time_);

@@ -2,7 +2,7 @@
 // rounds, while their old owners still serve. docs/internals/partitioning.md describes both.
 #pragma once
 
-#include "coordinator/placement/partition_transfer.h"
+#include "coordinator/rounds/page_runner.h"
 #include "coordinator/rounds/standby_filler.h"
 #include "coordinator/state/phase.h"
 #include "coordinator/state/step_caller.h"
@@ -12,7 +12,7 @@ namespace snapknn::coordinator {
 class PartitionMover {
  public:
   PartitionMover(Term& term, const ClusterState& state, PhaseTracker& phases, StepCaller& steps)
-      : term_(term), state_(state), phases_(phases), steps_(steps), standbys_(term, state, steps) {}
+      : term_(term), state_(state), phases_(phases), steps_(steps) {}
 
   // Builds the partitions that their owners lack according to the epoch's `configuration`.
   Task<> StartEpoch(const StepResult& configuration);
@@ -22,6 +22,7 @@ class PartitionMover {
   bool HasWork() const { return !stale_nodes_.empty() || !IsMoveComplete() || standbys_.HasWork(); }
   StandbyFiller& GetStandbys() { return standbys_; }
   const StandbyFiller& GetStandbys() const { return standbys_; }
+  double GetSecondsPerRow() const { return pages_.GetSecondsPerRow(); }
   // Runs at least one page, and continues for a quarter of `round_duration`, which is that of the round just
   // before this call, if any. No round may run meanwhile.
   Task<> RunStep(Duration round_duration);
@@ -32,14 +33,15 @@ class PartitionMover {
   // Drops one page of the rows that have moved away, or else moves one page, or else sends one to the standby
   // owners.
   Task<> DropOrMovePage();
-  Task<> RunTransferStep(PartitionTransfer& transfer, bool sends_page);
   void LogTransfer(std::string_view verb, const PartitionTransfer& transfer, Duration start_time) const;
 
   Term& term_;
   const ClusterState& state_;
   PhaseTracker& phases_;
   StepCaller& steps_;
-  StandbyFiller standbys_;
+  PageRunner pages_{term_, steps_};
+  StandbyFiller standbys_{term_, state_, steps_, pages_};
+  std::map<uint32_t, uint64_t> row_order_ids_;  // Of the current epoch, by shard.
   std::vector<rpc::NodeId> stale_nodes_;
   std::optional<PartitionTransfer> move_;  // It is empty after a failed page.
   uint64_t move_epoch_ = 0;

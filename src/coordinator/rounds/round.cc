@@ -1,6 +1,7 @@
 #include "coordinator/rounds/round.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/probe.h"
 #include "coordinator/capacity/label_model.h"
@@ -30,7 +31,8 @@ double CountLostReserves(const pb::Counters& counters, const ClusterConfig& conf
          (GetListLength(config) - config.k + 1);
 }
 
-void SetListBudgets(pb::StepRequest& request, const engine::ListBudgets& budgets) {
+void SetRoundFields(pb::StepRequest& request, const engine::ListBudgets& budgets, const pb::RoundSize& size) {
+  *request.mutable_round_size() = size;
   request.set_entry_budget(budgets.entry_budget);
   request.set_delta_quota_bytes(budgets.delta_quota_bytes);
   request.set_extra_entry_budget(budgets.extra_entry_budget);
@@ -41,7 +43,7 @@ void SetListBudgets(pb::StepRequest& request, const engine::ListBudgets& budgets
 Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase, pb::StepRequest request,
                                       std::optional<std::vector<rpc::NodeId>> nodes) {
   phases_.SetPhase(phase, std::string(kStepWait));
-  SetListBudgets(request, round.budgets);
+  SetRoundFields(request, round.budgets, round.size);
   StepResult result = co_await steps_.RunStep(std::move(request),
                                               nodes ? *std::move(nodes) : state_.topology->GetLiveNodes());
   AddCounters(round.counters, result.counters);
@@ -51,21 +53,29 @@ Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase, pb::StepRequest
 Task<StepResult> RoundRunner::RunStep(Round& round, Phase phase,
                                       std::map<rpc::NodeId, pb::StepRequest> requests) {
   phases_.SetPhase(phase, std::string(kStepWait));
-  for (auto& [node, request] : requests) SetListBudgets(request, round.budgets);
+  for (auto& [node, request] : requests) SetRoundFields(request, round.budgets, round.size);
   StepResult result = co_await steps_.RunStep(std::move(requests));
   AddCounters(round.counters, result.counters);
   co_return result;
 }
 
 Task<RoundRunner::Outcome> RoundRunner::RunRound(uint64_t max_search_count) {
-  Round round{.max_search_count = max_search_count,
+  Round round{.max_search_count = std::min(max_search_count, limiter_.GetMaxSearchCount()),
               .budgets = capacity_.GrantListBudgets(sequencer_.GetBacklog())};
   round.budgets.extra_entry_budget = capacity_.GetExtraEntryBudget(sequencer_.GetBacklog());
+  if (const std::optional<Error> error = co_await CatchError(RunSteps(round))) {
+    limiter_.RecordFailure(round.size);
+    throw Error(*error);
+  }
+  limiter_.RecordCommit(round.has_deferred_work);
+  co_return Outcome{round.counters.delta_bytes(), round.sample};
+}
+
+Task<> RoundRunner::RunSteps(Round& round) {
   co_await ConsumeLog(round);
   co_await ApplyChanges(round);
   co_await PrepareRound(round);
   co_await CommitRound(round);
-  co_return Outcome{round.counters.delta_bytes(), round.sample};
 }
 
 Task<> RoundRunner::ConsumeLog(Round& round) {
@@ -74,13 +84,17 @@ Task<> RoundRunner::ConsumeLog(Round& round) {
     end_position = pending->record().cutoff_position();
     round.cutoff_time_ms = pending->record().cutoff_time_ms();
   }
-  const LogRange range = ChooseLogRange(state_, term_.GetConfig(), term_.GetTuning(), end_position);
+  Tuning tuning = term_.GetTuning();
+  tuning.max_round_load_bytes = std::min(tuning.max_round_load_bytes, limiter_.GetMaxLogBytes());
+  const LogRange range = ChooseLogRange(state_, term_.GetConfig(), tuning, end_position);
+  round.size.set_log_bytes(std::ceil(range.load_bytes));
   const std::optional<uint64_t> next_row = co_await ScatterLog(round, range);
   // A cutoff follows every record that a round has started, so no snapshot has a part of a record.
   SNAPKNN_CHECK(!range.entries.empty() || state_.head.record_progress().ByteSizeLong() == 0);
   round.log = AdvanceLog(state_, range.entries.size() - (next_row ? 1 : 0), next_row.value_or(0));
   if (next_row) CountProbe("log_entry_split");
-  if (round.log.processed_position != end_position) round.cutoff_time_ms.reset();
+  round.has_deferred_work = round.log.processed_position != end_position;
+  if (round.has_deferred_work) round.cutoff_time_ms.reset();
 }
 
 // Each segment is read by the least loaded of its live holders.
@@ -117,6 +131,8 @@ Task<std::optional<uint64_t>> RoundRunner::ScatterLog(Round& round, const LogRan
   for (const auto& [node, reply] : (co_await RunStep(round, Phase::kScatter, std::move(requests))).replies) {
     round.sample.match.row_count += reply.scattered_slice().item_count();
     if (reply.scattered_slice().has_next_row()) next_row = reply.scattered_slice().next_row();
+    if (const double load_bytes = reply.scattered_slice().load_bytes(); load_bytes > 0)
+      round.size.set_log_bytes(std::ceil(load_bytes));
   }
   co_return next_row;
 }
@@ -172,15 +188,24 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   if (round.cutoff_time_ms) resolve.set_cutoff_time_ms(*round.cutoff_time_ms);
   resolve.set_previous_cutoff_time_ms(state_.GetPublishedSnapshot().record().cutoff_time_ms());
   // Every node receives all removed IDs, so a mass expiry takes several rounds.
-  resolve.set_expiry_limit(1 + term_.GetTuning().round_bytes_per_node / sizeof(uint64_t) /
-                                   state_.topology->GetShardCount());
+  const uint32_t shard_count = state_.topology->GetShardCount();
+  resolve.set_expiry_limit(
+      std::min(1 + term_.GetTuning().round_bytes_per_node / sizeof(uint64_t) / shard_count,
+               limiter_.GetMaxExpiryCount()));
+  const auto set_expiry_count = [&](uint64_t item_count) {
+    if (round.cutoff_time_ms)
+      round.size.set_expiry_count(
+          std::min(resolve.expiry_limit(), (item_count + shard_count - 1) / shard_count));
+  };
   resolve.set_ordinary_item_count(old_gauges.item_count() - old_gauges.hot_item_count());
   resolve.set_finds_hot_candidates(term_.GetConfig().hot_item_limit > 0 && old_gauges.item_count() > 0);
   if (scanned_pairs_per_search_ >= term_.GetTuning().min_seeded_pair_count) {
     resolve.set_seed_limit(1 + uint64_t{term_.GetTuning().searches_per_round} *
-                                   state_.topology->GetLiveNodes().size() / state_.topology->GetShardCount());
+                                   state_.topology->GetLiveNodes().size() / shard_count);
   }
+  set_expiry_count(old_gauges.item_count());
   const StepResult resolved = co_await RunStep(round, Phase::kResolve, request);
+  set_expiry_count(resolved.counters.item_change_count() - resolved.counters.new_item_count());
 
   pb::SnapshotRecord& gauges = *round.counters.mutable_record();
   uint64_t hot_item_limit =
@@ -216,7 +241,11 @@ Task<> RoundRunner::ApplyChanges(Round& round) {
   if (verifies_lists)
     request.mutable_merge()->set_first_unverified_user_id(round.list_verification.next_user_id());
   const Duration merge_time = term_.GetTime();
+  round.size.set_search_count(std::min<uint64_t>(request.merge().search_limit(), gauges.user_count()));
   StepResult merge = co_await RunStep(round, Phase::kMerge, request);
+  round.size.clear_search_count();
+  for (const auto& [node, reply] : merge.replies)
+    round.size.set_search_count(std::max(round.size.search_count(), reply.counters().started_search_count()));
   if (verifies_lists) round.list_verification = AdvanceListVerification(merge);
   const Duration search_time = term_.GetTime();
   co_await SearchUsers(round, std::move(merge));
@@ -274,6 +303,8 @@ Task<> RoundRunner::PrepareRound(Round& round) {
   round.publishes = round.cutoff_time_ms && round.counters.pending_search_count() == 0 &&
                     round.counters.expiring_shard_count() == 0 && round.list_verification.is_complete() &&
                     !replanner_.NeedsInitialPlan(round.counters.record());
+  round.has_deferred_work |=
+      round.cutoff_time_ms ? !round.publishes : round.counters.pending_search_count() > 0;
   pb::StepRequest request;
   request.mutable_finish();
   if (round.publishes) {

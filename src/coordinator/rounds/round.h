@@ -6,6 +6,7 @@
 #include "coordinator/log/sequencer.h"
 #include "coordinator/log/snapshot_schedule.h"
 #include "coordinator/rounds/replanner.h"
+#include "coordinator/rounds/round_limiter.h"
 #include "coordinator/state/phase.h"
 
 namespace snapknn::coordinator {
@@ -32,8 +33,10 @@ class RoundRunner {
   };
 
   // Returns once the round is committed. After an Error the epoch must end. A node searches at most
-  // `max_search_count` users.
+  // `max_search_count` users. The round after a failed one is smaller.
   Task<Outcome> RunRound(uint64_t max_search_count);
+  // Makes the next round smaller than one of `size` that has failed under an earlier coordinator.
+  void InheritFailure(const pb::RoundSize& size) { limiter_.RecordFailure(size); }
 
  private:
   struct Round {
@@ -41,6 +44,8 @@ class RoundRunner {
     std::optional<int64_t> cutoff_time_ms;  // Set if the round reaches the pending cutoff.
     uint64_t max_search_count = 0;
     engine::ListBudgets budgets{};
+    pb::RoundSize size;  // A dimension is set before its step, and corrected after it.
+    bool has_deferred_work = false;
     pb::Counters counters;
     RoundSample sample;
     pb::ListVerification list_verification;
@@ -51,6 +56,7 @@ class RoundRunner {
     pb::IdTableUse id_table_use;
   };
 
+  Task<> RunSteps(Round& round);
   Task<StepResult> RunStep(Round& round, Phase phase, pb::StepRequest request,
                            std::optional<std::vector<rpc::NodeId>> nodes = std::nullopt);
   Task<StepResult> RunStep(Round& round, Phase phase, std::map<rpc::NodeId, pb::StepRequest> requests);
@@ -82,6 +88,7 @@ class RoundRunner {
   Replanner& replanner_;
   segments::SegmentClient& segment_client_;
   Capacity& capacity_;
+  RoundLimiter limiter_;
   uint64_t scanned_pairs_per_search_ = 0;  // This is the mean of the last round that searched.
   double busiest_region_fraction_ = 1;     // One region got this fraction of a node's queries in that round.
 };

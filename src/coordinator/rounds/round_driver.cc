@@ -9,6 +9,8 @@ namespace snapknn::coordinator {
 
 Task<> RoundDriver::DriveRounds() {
   background_.RecordLoadedEpoch();
+  // The round that the previous coordinator has left open may be the cause of its failure.
+  if (std::exchange(is_first_epoch_, false)) rounds_.InheritFailure(recovery_.GetAbortedRoundSize());
   // On full disks, the orphans of a failed round may be what makes the next one fail.
   if (retention_.AreDisksFull() && IsGcDue()) co_await TrimMetadata();
   // Late snapshots may use as much time as they have just lost, before a replan or a new placement interrupts

@@ -85,6 +85,7 @@ class RoundDriver {
   Duration last_gc_time_ =
       term_.GetTime() - std::max<Duration>(GetGcInterval() - term_.GetConfig().failure_timeout, 0s);
   Duration last_trim_time_ = last_gc_time_;
+  bool is_first_epoch_ = true;
   bool is_trim_complete_ = true;  // The last trim transaction left no obsolete delta or checkpoint.
   bool is_trim_running_ = false;  // FinishTrim has not returned.
   ChangeRecordBudget change_record_budget_{state_, capacity_, term_.GetTuning().change_record_memory_bytes};

@@ -35,13 +35,16 @@ bool StandbyFiller::NeedsImages() const {
          state_.GetPublishedSnapshot().record().user_count() > 0;
 }
 
-// Each move ends in an epoch, which would restart the transfer, and may change the standby owners.
+bool StandbyFiller::AreComplete() const {
+  return NeedsImages() && epoch_ == state_.topology->GetEpoch() && reports_.empty() &&
+         !state_.topology->HasMovingShards() && !state_.topology->GetPlacement().has_next_plan();
+}
+
+// A move of partitions changes their standby owners.
 bool StandbyFiller::HasWork() const {
   const rpc::Topology& topology = *state_.topology;
-  if (!NeedsImages() || epoch_ != topology.GetEpoch() || topology.HasMovingShards() ||
-      topology.GetPlacement().has_next_plan()) {
+  if (!NeedsImages() || epoch_ != topology.GetEpoch() || topology.GetPlacement().has_next_plan())
     return false;
-  }
   return transfer_ ||
          (term_.GetTime() >= next_poll_time_ && SumReports(&pb::StandbyReport::missing_partition_count) > 0);
 }
@@ -58,14 +61,17 @@ Task<> StandbyFiller::RunStep(PartitionTransfer::Options options) {
       for (const pb::Partitions& partitions : reply.missing_standby_partitions())
         missing[partitions.shard()].MergeFrom(partitions);
     }
+    // The next primary of a shard could not resume the pages of its present one.
+    std::erase_if(missing, [&](const auto& entry) {
+      return state_.topology->GetTargetPrimary(entry.first) != state_.topology->GetPrimary(entry.first);
+    });
     options.is_standby = true;
     if (!missing.empty()) transfer_.emplace(state_.topology, std::move(missing), std::move(options));
+    if (transfer_ && transfer_->IsResumed()) CountProbe("standby_fill_resumed");
     transfer_start_time_ = term_.GetTime();
     co_return;
   }
-  // A round may follow, which would outdate the page, so the page is installed at once.
-  for (const bool sends_page : {true, false})
-    transfer_->RecordStep((co_await steps_.RunStep(transfer_->CreateStep(sends_page))).replies);
+  co_await pages_.RunPage(*transfer_);
   CountProbe(transfer_->HasUnsentPages() ? "paged_standby_fill" : "standby_fill");
   if (transfer_->HasUnsentPages()) co_return;
   if (transfer_->GetPageCount() > 1) {

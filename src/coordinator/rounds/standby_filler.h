@@ -2,21 +2,22 @@
 // pages between the rounds.
 #pragma once
 
-#include "coordinator/placement/partition_transfer.h"
-#include "coordinator/state/step_caller.h"
+#include "coordinator/rounds/page_runner.h"
 
 namespace snapknn::coordinator {
 
 class StandbyFiller {
  public:
-  StandbyFiller(Term& term, const ClusterState& state, StepCaller& steps)
-      : term_(term), state_(state), steps_(steps) {}
+  StandbyFiller(Term& term, const ClusterState& state, StepCaller& steps, PageRunner& pages)
+      : term_(term), state_(state), steps_(steps), pages_(pages) {}
 
-  // Abandons the transfer of the previous epoch, and takes the reports of the nodes' `configuration`.
+  // Takes the reports of the nodes' `configuration`. The next transfer resumes that of the previous epoch.
   void StartEpoch(const StepResult& configuration);
   // `report` must be of the current epoch.
   void RecordReport(rpc::NodeId node, const pb::StandbyReport& report);
 
+  // Returns whether the loss of a node would need no rebuild.
+  bool AreComplete() const;
   bool HasWork() const;
   // Sends one page with `options`, or else asks the nodes which partitions they await. No round may run
   // meanwhile.
@@ -33,6 +34,7 @@ class StandbyFiller {
   Term& term_;
   const ClusterState& state_;
   StepCaller& steps_;
+  PageRunner& pages_;
   uint64_t epoch_ = 0;
   std::map<rpc::NodeId, pb::StandbyReport> reports_;
   std::optional<PartitionTransfer> transfer_;  // It has unsent pages.

@@ -24,6 +24,12 @@ bool IsRepairTarget(const rpc::Topology& topology, rpc::NodeId node) {
   return topology.IsLive(node) && !member.is_draining() && !member.is_evacuating();
 }
 
+bool HasDrainingHolder(const rpc::Topology& topology, const Holders& holders) {
+  return std::ranges::any_of(holders, [&](rpc::NodeId node) {
+    return topology.GetMember(node).is_draining() && !topology.GetMember(node).is_retired();
+  });
+}
+
 // Returns whether a segment would have no live copy once the evacuating nodes have left.
 bool DependsOnEvacuatingNodes(const rpc::Topology& topology, const Holders& holders) {
   const auto is_evacuating = [&](rpc::NodeId node) { return topology.GetMember(node).is_evacuating(); };
@@ -205,7 +211,9 @@ uint64_t SegmentRepair::CountUnderReplicatedSegments() const {
 bool SegmentRepair::AreCopiesReplaced(rpc::NodeId node) const {
   const segments::CopyRule rule(*state_.topology);
   const std::vector<bool> is_counted = FindConfirmedHolders();
+  const bool has_known_copies = state_.topology->IsLive(node) && HasInventory(node);
   const auto needs_repair = [&](const Holders& holders) {
+    if (has_known_copies && !std::ranges::binary_search(holders, node)) return false;
     Holders counted = SegmentDirectory::FilterHolders(holders, is_counted);
     if (rule.IsRepaired(counted)) return false;
     // A failure domain whose disks take no copy delays only the drains that would cost a segment a domain.
@@ -315,9 +323,18 @@ Task<std::vector<SegmentRepair::Copy>> SegmentRepair::PlanCopies() {
   // If such a node went down with the previous coordinator, it may hold any segment.
   const bool awaits_holder =
       std::ranges::any_of(unknown_holders_, [&](rpc::NodeId node) -> bool { return is_counted[node]; });
+  // A drain needs live copies, and among many nodes some other holder may always be down for a moment.
+  const auto list_counted_holders = [&](const Holders& holders) {
+    const bool needs_live_copies = HasDrainingHolder(*topology, holders);
+    Holders counted;
+    std::ranges::copy_if(holders, std::back_inserter(counted), [&](rpc::NodeId node) {
+      return is_counted[node] && (!needs_live_copies || topology->IsLive(node));
+    });
+    return counted;
+  };
   const auto needs_repair = [&](const Holders& holders) {
     if (DependsOnEvacuatingNodes(*topology, holders)) return true;
-    const Holders counted = SegmentDirectory::FilterHolders(holders, is_counted);
+    const Holders counted = list_counted_holders(holders);
     return !rule.IsRepaired(counted) && (!awaits_holder || counted.size() <= 1) &&
            std::ranges::any_of(holders, [&](rpc::NodeId node) { return topology->IsLive(node); });
   };
@@ -332,8 +349,7 @@ Task<std::vector<SegmentRepair::Copy>> SegmentRepair::PlanCopies() {
     if (!needs_repair(entry.nodes)) return;
     const bool is_last_copy_leaving = DependsOnEvacuatingNodes(*topology, entry.nodes);
     if (is_last_copy_leaving) CountProbe("segment_evacuated");
-    const Holders counted =
-        is_last_copy_leaving ? Holders() : SegmentDirectory::FilterHolders(entry.nodes, is_counted);
+    const Holders counted = is_last_copy_leaving ? Holders() : list_counted_holders(entry.nodes);
     // A copy for another failure domain makes one of the old copies a surplus, so it is a move.
     const bool is_move = counted.size() >= rule.GetCopyCount();
     if (is_move && moved_bytes >= kMaxMovedBytesPerPass) return;
@@ -421,13 +437,13 @@ Task<> SegmentRepair::RemoveCopies(rpc::NodeId holder, std::span<const segments:
 }
 
 // Surplus copies come from a node that returns after their repair, from hedged writes, and from the repair of
-// a missing failure domain.
+// a missing failure domain. A draining node's segments keep theirs, so that its drain repeats no copy.
 Task<> SegmentRepair::RemoveSurplusCopies() {
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   const size_t copy_count = segments::CopyRule(*topology).GetCopyCount();
   const std::vector<bool> is_counted = FindConfirmedHolders();
   const auto has_surplus = [&](const Holders& holders) {
-    return holders.size() > copy_count &&
+    return holders.size() > copy_count && !HasDrainingHolder(*topology, holders) &&
            SegmentDirectory::FilterHolders(holders, is_counted).size() > copy_count;
   };
   if (segments_.CountSegments(has_surplus) == 0) co_return;

@@ -227,8 +227,8 @@ Task<> ImageManager::RestorePartitions() {
   }
 }
 
-// An image follows a partition only while the node keeps the role in which it gets the changes. A transfer
-// starts again in each epoch, so an incomplete partition does too.
+// An image follows a partition only while the node keeps the role in which it gets the changes. The transfer
+// of an incomplete partition resumes if its position is known.
 void ImageManager::RetainPartitions() {
   std::set<std::tuple<uint64_t, uint32_t, uint32_t>> covered_partitions;
   for (auto& [id, image] : images_) {
@@ -238,7 +238,7 @@ void ImageManager::RetainPartitions() {
       const bool has_role = descriptor.is_own ? region != nullptr && region->IsOwnedAndComplete(shard)
                                               : descriptor.plan == topology_->GetPlacement().plan().id() &&
                                                     standby_partitions_.contains({descriptor.region, shard});
-      return !has_role || !is_complete ||
+      return !has_role || !(is_complete || image.GetInstalledPages().HasShard(shard)) ||
              !covered_partitions.emplace(descriptor.plan, descriptor.region, shard).second;
     });
   }
@@ -418,11 +418,10 @@ void ImageManager::ListMissingPartitions(pb::StepReply& reply) {
     }
     image->second.AddPartitions(shards);
   }
-  for (const auto& [id, image] : images_) {
+  for (auto& [id, image] : images_) {
     for (const uint32_t shard : ListImageShards(image, /*is_complete=*/false)) {
-      pb::Partitions& partitions = *reply.add_missing_standby_partitions();
-      partitions.set_shard(shard);
-      partitions.add_regions(image.GetDescriptor().region);
+      *reply.add_missing_standby_partitions() =
+          image.GetInstalledPages().DescribePartition(image.GetDescriptor().region, shard);
     }
   }
 }
@@ -436,6 +435,9 @@ Task<> ImageManager::InstallPage(Inbox& inbox, const pb::StepRequest::TransferPa
   AddRowActions<StandbyBalls>(actions, /*is_own=*/false, inbox);
   actions.push_back(CreateLogAction(/*is_own=*/false, [&](PartitionImage& image) {
     std::vector<uint32_t> shards = ListImageShards(image, /*is_complete=*/false);
+    image.GetInstalledPages().RecordPage(request, image.GetDescriptor().region, [&](uint32_t shard) {
+      return std::ranges::binary_search(shards, shard);
+    });
     std::erase_if(shards,
                   [&](uint32_t shard) { return std::ranges::count(request.completed_shards(), shard) == 0; });
     image.AddDigests(shards, [&](uint32_t shard) {

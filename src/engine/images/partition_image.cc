@@ -142,12 +142,19 @@ void PartitionImage::AddPartitions(std::span<const uint32_t> shards) {
 }
 
 void PartitionImage::CompletePartitions(std::span<const uint32_t> shards) {
-  for (const uint32_t shard : shards) contents_.descriptor.partitions.at(shard).is_complete = true;
+  for (const uint32_t shard : shards) {
+    contents_.descriptor.partitions.at(shard).is_complete = true;
+    installed_pages_.RemoveShard(shard);
+  }
   WriteDescriptor();
 }
 
 void PartitionImage::RemovePartitionsIf(absl::FunctionRef<bool(uint32_t, bool)> predicate) {
-  const auto is_removed = [&](const auto& entry) { return predicate(entry.first, entry.second.is_complete); };
+  const auto is_removed = [&](const auto& entry) {
+    if (!predicate(entry.first, entry.second.is_complete)) return false;
+    installed_pages_.RemoveShard(entry.first);
+    return true;
+  };
   // The log no longer learns which users of these partitions are deleted.
   if (std::erase_if(contents_.descriptor.partitions, is_removed) > 0)
     WriteDescriptor(FrameHeader::kOutdatesUsers);

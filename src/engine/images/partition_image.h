@@ -4,6 +4,7 @@
 #include "base/shard_map.h"
 #include "engine/images/image_directory.h"
 #include "engine/images/image_format.h"
+#include "engine/rows/partition_page.h"
 #include "engine/rows/row_batch.h"
 
 namespace snapknn::engine {
@@ -74,6 +75,8 @@ class PartitionImage {
   void AddPartitions(std::span<const uint32_t> shards);
   void CompletePartitions(std::span<const uint32_t> shards);
   void RemovePartitionsIf(absl::FunctionRef<bool(uint32_t shard, bool is_complete)> predicate);
+  // It has only incomplete partitions, and is not stored.
+  InstalledPages& GetInstalledPages() { return installed_pages_; }
 
   // Rows are added to a round or to a page. A round's removals must precede its insertions.
   void BeginRound(LoggedRound round);
@@ -107,6 +110,7 @@ class PartitionImage {
 
   const ImageContext& context_;
   ImageContents contents_;
+  InstalledPages installed_pages_;
   std::vector<std::string> file_names_;
   uint32_t sequence_ = 0;  // Of the log that grows.
   uint64_t log_bytes_ = 0;

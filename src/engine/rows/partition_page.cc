@@ -17,15 +17,45 @@ std::vector<uint32_t> PartitionPage::ListRows(size_t row_limit) const {
   return rows;
 }
 
+uint64_t PageCursor::AssignRowOrderId(uint64_t epoch) {
+  if (row_order_id_ == 0) row_order_id_ = epoch;
+  return row_order_id_;
+}
+
 PartitionPage PageCursor::TakePage(const pb::StepRequest::TransferPartitions::Send& request,
                                    const pb::Partitions& partitions) {
+  if (partitions.has_page_end()) {
+    const pb::PagePosition& end = partitions.page_end();
+    SNAPKNN_CHECK(end.row_order_id() == row_order_id_);
+    if (end.run_row_count() != request.run_row_count()) CountProbe("move_resumed_with_other_page_size");
+    return {partitions.shard(), partitions.first_position(), end.position(), end.run_row_count()};
+  }
   if (std::exchange(transfer_id_, partitions.transfer_id()) != partitions.transfer_id()) position_ = 0;
   if (position_ == 0) run_row_count_ = request.run_row_count();
-  if (run_row_count_ != request.run_row_count()) CountProbe("move_resumed_with_other_page_size");
   const PartitionPage page{partitions.shard(), position_,
                            std::min(kPagePositionCount, position_ + request.width()), run_row_count_};
   position_ = page.IsLast() ? 0 : page.end_position;
   return page;
+}
+
+void InstalledPages::RecordPage(const pb::StepRequest::TransferPartitions::Install& request, uint32_t region,
+                                absl::FunctionRef<bool(uint32_t)> is_awaited) {
+  for (const pb::Partitions& partitions : request.partitions()) {
+    if (std::ranges::binary_search(partitions.regions(), region) && is_awaited(partitions.shard()))
+      positions_[partitions.shard()] = partitions.page_end();
+  }
+}
+
+pb::Partitions InstalledPages::DescribePartition(uint32_t region, uint32_t shard) const {
+  pb::Partitions partitions;
+  partitions.set_shard(shard);
+  partitions.add_regions(region);
+  if (const auto position = positions_.find(shard); position != positions_.end()) {
+    pb::Partitions::Progress& progress = *partitions.add_progress();
+    progress.set_region(region);
+    *progress.mutable_installed() = position->second;
+  }
+  return partitions;
 }
 
 void PageMeter::AddTestedRows(size_t row_count) {

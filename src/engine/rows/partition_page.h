@@ -1,6 +1,8 @@
 // The unit in which a primary sends the partitions of its shards.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <vector>
 
@@ -28,19 +30,39 @@ struct PartitionPage {
   uint32_t run_row_count;
 };
 
-// The progress of one transfer in one copy of a shard. A position selects rows only together with the run
-// length, so the cursor keeps the length of its first page.
+// Selects the pages of one copy of a shard. A position selects rows only together with that copy's order of
+// the rows and the run length, so a receiver keeps all three (pb::PagePosition), and a transfer resumes from
+// there under any later coordinator.
 class PageCursor {
  public:
-  // Returns the next page of the transfer that `partitions` names. It is the first one unless the previous
-  // call had the same transfer, and did not return its last page.
+  // Returns the ID of the order of the rows. That is the `epoch` of the first call, since a shard has one
+  // primary per epoch.
+  uint64_t AssignRowOrderId(uint64_t epoch);
+  // Returns the page that `partitions` selects. A coordinator of release 0.7 selects none. The page then
+  // follows that of the previous call, if that had the same transfer and was not its last one.
   PartitionPage TakePage(const pb::StepRequest::TransferPartitions::Send& request,
                          const pb::Partitions& partitions);
 
  private:
+  uint64_t row_order_id_ = 0;
   uint64_t transfer_id_ = 0;
   uint32_t run_row_count_ = 0;
   uint64_t position_ = 0;
+};
+
+// The ends of the last pages that a receiver has installed in its incomplete partitions of one region.
+class InstalledPages {
+ public:
+  // Records the page of `request`, for the shards that have a partition in `region` and satisfy `is_awaited`.
+  void RecordPage(const pb::StepRequest::TransferPartitions::Install& request, uint32_t region,
+                  absl::FunctionRef<bool(uint32_t shard)> is_awaited);
+  void RemoveShard(uint32_t shard) { positions_.erase(shard); }
+  bool HasShard(uint32_t shard) const { return positions_.contains(shard); }
+  // Returns the entry of a list of missing partitions.
+  pb::Partitions DescribePartition(uint32_t region, uint32_t shard) const;
+
+ private:
+  std::map<uint32_t, pb::PagePosition> positions_;  // By shard.
 };
 
 // Counts the work of one node for a page, from which the coordinator sizes the next one. It is thread-safe.

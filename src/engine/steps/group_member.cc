@@ -201,14 +201,12 @@ RegionPartitions* GroupMember::FindRegion(BatchTarget key) {
 void GroupMember::ListMissingPartitions(pb::StepReply& reply) {
   reply.clear_missing_partitions();
   reply.clear_incoming_partitions();
-  for (const auto& [key, region] : regions_) {
+  for (auto& [key, region] : regions_) {
     for (uint32_t shard = 0; shard < region.GetShardCount(); ++shard) {
       const Role role = region.GetRole(shard);
       if (!region.IsMissing(shard, role)) continue;
-      pb::Partitions& partitions =
-          role == Role::kOwner ? *reply.add_missing_partitions() : *reply.add_incoming_partitions();
-      partitions.set_shard(shard);
-      partitions.add_regions(key.region);
+      *(role == Role::kOwner ? reply.add_missing_partitions() : reply.add_incoming_partitions()) =
+          region.GetInstalledPages().DescribePartition(key.region, shard);
     }
   }
   reply.set_is_missing_hot_items(!has_hot_items_);
@@ -224,8 +222,12 @@ void GroupMember::InstallPage(Inbox& inbox, const pb::StepRequest::TransferParti
   hot_items_.IndexPage(upcoming_ratio * AppendMissingItems(hot_items_, hot_items, runner), runner);
   auto items = GroupByRegion(TakePage<ResidentItems>(inbox, request.page_tag(), next_page_.items));
   auto balls = GroupByRegion(TakePage<Balls>(inbox, request.page_tag(), next_page_.balls));
-  for (auto& [key, region] : regions_)
+  for (auto& [key, region] : regions_) {
     region.InsertPage(std::exchange(items[key], {}), std::exchange(balls[key], {}), upcoming_ratio, runner);
+    region.GetInstalledPages().RecordPage(request, key.region, [&](uint32_t shard) {
+      return region.IsMissing(shard, request.is_move() ? Role::kIncoming : Role::kOwner);
+    });
+  }
   CompletePartitions(request, runner);
   if (!request.completes_rebuild()) return;
   if (!has_hot_items_) CompleteHotItems(RowDigest::DecodeDigest(request.hot_item_digest()), runner);

@@ -52,6 +52,7 @@ void RegionPartitions::SetRoles(std::span<const Role> roles) {
     const bool is_current = content == Content::kPartial || content == Content::kComplete;
     if (role == Role::kNone && is_current) {
       content = Content::kStale;
+      installed_pages_.RemoveShard(shard);
       for (const auto& indexes : indexes_) indexes->RestartDrop();
     } else if (role != Role::kNone && !is_current) {
       content = Content::kPartial;
@@ -65,6 +66,11 @@ void RegionPartitions::SetRoles(std::span<const Role> roles) {
     indexes->RemoveBallsIf([&](uint32_t shard) -> bool { return has_outdated_balls[shard]; }, runner);
 }
 
+void RegionPartitions::MarkComplete(uint32_t shard) {
+  partitions_[shard].content = Content::kComplete;
+  installed_pages_.RemoveShard(shard);
+}
+
 RowDigest RegionPartitions::GetDigest(uint32_t shard) const {
   RowDigest digest;
   for (const auto& indexes : indexes_) {
@@ -75,6 +81,7 @@ RowDigest RegionPartitions::GetDigest(uint32_t shard) const {
 }
 
 void RegionPartitions::ClearPartitions(std::span<const uint32_t> shards, ParallelRunner& runner) {
+  for (const uint32_t shard : shards) installed_pages_.RemoveShard(shard);
   const auto is_cleared = [&](uint32_t shard) { return std::ranges::binary_search(shards, shard); };
   for (const auto& indexes : indexes_) {
     if (std::ranges::all_of(shards, [&](uint32_t shard) { return indexes->GetDigest(shard) == RowDigest(); }))

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/shard_map.h"
+#include "engine/rows/partition_page.h"
 #include "engine/rows/row_batch.h"
 #include "engine/steps/partition_indexes.h"
 #include "index/index_image.h"
@@ -51,7 +52,9 @@ class RegionPartitions {
     return partitions_[shard].role == Role::kOwner && partitions_[shard].content == Content::kComplete;
   }
   std::vector<uint32_t> ListOwnedShards() const;
-  void MarkComplete(uint32_t shard) { partitions_[shard].content = Content::kComplete; }
+  void MarkComplete(uint32_t shard);
+  // A partition keeps its entry for as long as it is missing and gets every change.
+  InstalledPages& GetInstalledPages() { return installed_pages_; }
   // Takes constant time. The digest includes the staged changes.
   RowDigest GetDigest(uint32_t shard) const;
   // Removes all rows of the ascending `shards`, whose partitions must be missing.
@@ -127,6 +130,7 @@ class RegionPartitions {
   std::vector<std::unique_ptr<PartitionIndexes>> indexes_;
   std::vector<Partition> partitions_;                      // The index is the shard.
   std::unique_ptr<index::IndexImageWriter> image_writer_;  // It refers to the first indexes.
+  InstalledPages installed_pages_;
 };
 
 // Appends the versions of `batches` that `items` lacks, and returns their number.

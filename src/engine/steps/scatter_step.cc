@@ -64,6 +64,7 @@ class RequestScatterer {
     pb::StepReply::ScatteredSlice& reply = *context_.reply.mutable_scattered_slice();
     if (slice_.next_row < slice_.visited_row_count) reply.set_next_row(slice_.next_row);
     reply.set_item_count(slice_.item_count);
+    reply.set_load_bytes(input.slice().max_bytes() - slice_.free_bytes);
   }
 
   void SendRows() {

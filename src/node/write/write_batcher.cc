@@ -110,7 +110,7 @@ void WriteBatcher::StartWrite(pb::WriteRequest request, Callback<uint64_t> callb
 std::optional<Error> WriteBatcher::FindDiskError() const {
   const std::string cause = link_.GetDiskQuarantineCause();
   if (cause.empty()) return std::nullopt;
-  return Error(ErrorCode::kBusy, "this node is quarantined, because {}", cause);
+  return Error(ErrorCode::kBusy, "this node is faulty, because {}", cause);
 }
 
 Task<> WriteBatcher::RefuseStalledWrites() {
