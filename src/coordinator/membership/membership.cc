@@ -302,6 +302,14 @@ std::vector<rpc::NodeId> Membership::ListFailedNodes() const {
   return nodes;
 }
 
+bool Membership::AreAllFailedNodesQuarantined() const {
+  const std::vector<rpc::NodeId> nodes = ListFailedNodes();
+  return !nodes.empty() && std::ranges::all_of(nodes, [&](rpc::NodeId node) {
+    const NodeRecord& record = records_.at(state_.topology->GetMember(node).name());
+    return record.quarantine && IsLive(record.member);
+  });
+}
+
 bool Membership::HasJoiningNode() const {
   return ListResponsiveMembers().size() > state_.topology->GetLiveNodes().size();
 }

@@ -99,6 +99,8 @@ class Membership {
   // Returns the live nodes whose processes have timed out, left, been quarantined or been replaced.
   std::vector<rpc::NodeId> ListFailedNodes() const;
   bool HasFailedNode() const { return !ListFailedNodes().empty(); }
+  // Returns false if there is no failed node.
+  bool AreAllFailedNodesQuarantined() const;
   bool HasJoiningNode() const;
   // Returns whether the process is outside the placement, but enters it unless it fails a test.
   bool IsAboutToJoin(const NodeRecord& record) const {

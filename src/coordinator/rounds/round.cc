@@ -64,7 +64,7 @@ Task<RoundRunner::Outcome> RoundRunner::RunRound(uint64_t max_search_count) {
               .budgets = capacity_.GrantListBudgets(sequencer_.GetBacklog())};
   round.budgets.extra_entry_budget = capacity_.GetExtraEntryBudget(sequencer_.GetBacklog());
   if (const std::optional<Error> error = co_await CatchError(RunSteps(round))) {
-    limiter_.RecordFailure(round.size);
+    limiter_.RecordFailure(round.size, membership_.AreAllFailedNodesQuarantined());
     throw Error(*error);
   }
   limiter_.RecordCommit(round.has_deferred_work);

@@ -7,14 +7,18 @@
 
 namespace snapknn::coordinator {
 
-void RoundLimiter::RecordFailure(const pb::RoundSize& size) {
+void RoundLimiter::RecordFailure(const pb::RoundSize& size, bool is_eviction) {
+  // A quarantine discards no more time than the fault has cost. Short rounds would make further ones cheap
+  // and frequent, and would wait for each stall in turn, where a long round overlaps them.
+  const uint64_t divisor = is_eviction ? 8 : 2;
   complete_round_count_ = 0;
   const std::array sizes{size.log_bytes(), size.expiry_count(), size.search_count()};
   for (size_t index = 0; index < sizes.size(); ++index) {
     if (sizes[index] == 0) continue;
     CountProbe("round_limit_lowered");
     Limit& limit = limits_[index];
-    limit.max_size = std::max<uint64_t>(std::min(limit.max_size, sizes[index]) / 2, 1);
+    const uint64_t failed_size = std::min(limit.max_size, sizes[index]);
+    limit.max_size = std::max<uint64_t>(failed_size - (failed_size + divisor - 1) / divisor, 1);
     if (!std::exchange(limit.has_failed, true)) limit.max_doubled_size = limit.max_size;
   }
 }

@@ -27,6 +27,12 @@ TEST(RoundLimiterTest, EachFailureHalvesEveryDimensionDownToOne) {
   EXPECT_THAT(GetLimits(limiter), testing::Each(1));
 }
 
+TEST(RoundLimiterTest, AnEvictionShrinksEveryDimensionByAnEighth) {
+  RoundLimiter limiter;
+  limiter.RecordFailure(CreateSize(800, 2, 1), /*is_eviction=*/true);
+  EXPECT_THAT(GetLimits(limiter), testing::ElementsAre(700, 1, 1));
+}
+
 TEST(RoundLimiterTest, ADimensionWithoutWorkKeepsItsLimit) {
   RoundLimiter limiter;
   limiter.RecordFailure(CreateSize(100, 0, 0));
