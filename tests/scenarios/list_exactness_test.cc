@@ -294,7 +294,7 @@ TEST_P(InnerProductUpgradeTest, RepairWaitsForTheLastOldNodeAndRestartsAfterARol
   for (int index = 0; index < 3; ++index) EXPECT_GT(PublishSnapshot().search_count(), 0);
   ASSERT_LT(CountPendingSearches(), kUserCount);
 
-  RestartNodes(1, kClusterVersion8);
+  RestartNodes(1, kClusterVersion9 - 1);
   EXPECT_EQ(PublishSnapshot().search_count(), 0);
   RestartNodes(1, kClusterVersion9);
   EXPECT_EQ(CountPendingSearches(), kUserCount);
