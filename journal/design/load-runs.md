@@ -14,7 +14,8 @@
 A process reads the number of the newest run when it starts. Its registration is refused if a run of the same load has a higher number, so the order of the processes' starts decides and not that of their registrations.
 Nothing marks a run as finished, so an import needs no last command that could fail.
 
-An import has up to three keys: the hash of its batches, and the token prefixes that its progress file has or will have. The first covers a rerun without a file, and the others a rerun with added input files.
+An import has up to four keys: the hash of its batches, the token prefixes that its progress file has or will have, and the host and path of that file. The first covers a rerun without a file, and the others a rerun with
+added input files or another batch size. The path was missing at first: an independent model tester suspended a run before it had written its file, and the rerun then shared no key with it.
 The progress file is read again after the registration, because the earlier run may have been acknowledged more rows until then.
 
 The registration is a command of its own, since `import` has only the `write` role, and since a write would take a position and so make the cluster of a restore look used.

@@ -47,11 +47,12 @@ def test_import(start_cluster, tmp_path, has_progress_file, command, occurrence)
     check_rerun_supersedes(start_cluster(node_count=1), arguments, command, occurrence)
 
 
-def test_import_that_resumes_with_another_file(start_cluster, tmp_path):
+@pytest.mark.parametrize(("command", "occurrence"), [("KNN.LOAD", 1), ("KNN.WRITE", 5)])
+def test_import_that_resumes_with_another_file(start_cluster, tmp_path, command, occurrence):
     arguments = ["import", "--users", save_array(tmp_path / "users.npy", USERS), *SMALL_REQUESTS]
     arguments += ["--progress-file", tmp_path / "progress"]
     items = ["--items", save_array(tmp_path / "items.npy", ITEMS)]
-    check_rerun_supersedes(start_cluster(node_count=1), arguments, "KNN.WRITE", 5, items)
+    check_rerun_supersedes(start_cluster(node_count=1), arguments, command, occurrence, items)
 
 
 @pytest.mark.parametrize(

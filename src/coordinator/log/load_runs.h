@@ -1,7 +1,7 @@
 // Fences the runs of `import` and `restore`. A run may be suspended at any step and continue after a later
 // run of the same load has finished, so only the newest run of a load may write.
 //
-// A run is recorded in state.load_runs before its first write, under the next number. It has up to three
+// A run is recorded in state.load_runs before its first write, under the next number. It has up to four
 // keys, and two runs with a common key are of the same load.
 #pragma once
 

@@ -249,6 +249,8 @@ void Sequencer::CheckWrite(const OpenRecord& open, const pb::WriteSummary& write
   if (!write.staleness().empty()) throw Error(ErrorCode::kBusy, "{}", write.staleness());
   if (!write.unix_time_error().empty() && state_.IsOnUnixTime(term_.GetConfig()))
     throw Error(ErrorCode::kInvalid, "{}", write.unix_time_error());
+  if (write.is_dependent() && open.has_busy_write)
+    throw Error(ErrorCode::kBusy, "{}", kFailedPredecessorText);
   if (write.has_source()) offsets_.CheckOffset(write.source(), open.offsets);
   if (!write.token().empty()) tokens_.RequireRoom();
   // A request that only removes rows frees space, so it needs no headroom.
@@ -261,8 +263,6 @@ void Sequencer::CheckWrite(const OpenRecord& open, const pb::WriteSummary& write
         "of {} nodes",
         state_.topology->GetMinGroupSize());
   }
-  if (write.is_dependent() && open.has_busy_write)
-    throw Error(ErrorCode::kBusy, "{}", kFailedPredecessorText);
 }
 
 void Sequencer::SkipPositions(Transaction& transaction, uint64_t position) {

@@ -2,31 +2,34 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <bit>
-
 #include "base/hash.h"
 
 namespace snapknn::node {
 
 std::vector<bool> FindDependentWrites(std::span<const std::pair<uint64_t, const PipelinedWrite*>> writes) {
-  // A collision matters only in a batch with a refused write, where it refuses one more.
-  constexpr size_t kBitsPerKey = 256;
-  constexpr size_t kMaxBitCount = 1 << 21;
-  size_t key_count = 1;
-  for (const auto& [connection_id, write] : writes) key_count += write == nullptr ? 0 : write->keys.size();
-  std::vector<bool> is_key_seen(std::min(std::bit_ceil(kBitsPerKey * key_count), kMaxBitCount));
-  absl::flat_hash_map<uint64_t, bool> has_all_keys_by_connection;
+  struct Connection {
+    size_t first_index;
+    size_t last_index;
+    bool has_all_keys = false;
+  };
+  absl::flat_hash_map<uint64_t, Connection> connections;
+  for (size_t index = 0; index < writes.size(); ++index)
+    connections.try_emplace(writes[index].first, Connection{index}).first->second.last_index = index;
+  absl::flat_hash_set<uint64_t> earlier_keys;
   std::vector<bool> is_dependent(writes.size());
   for (size_t index = 0; index < writes.size(); ++index) {
     const auto [connection_id, write] = writes[index];
     if (write == nullptr) continue;
-    const auto [has_all_keys, is_first] = has_all_keys_by_connection.try_emplace(connection_id, false);
-    has_all_keys->second |= write->has_all_keys;
-    const auto get_bit = [&](uint32_t key) {
-      return is_key_seen[MixBits(connection_id << 32 | key) & (is_key_seen.size() - 1)];
-    };
-    is_dependent[index] = !is_first && (has_all_keys->second || std::ranges::any_of(write->keys, get_bit));
-    for (const uint32_t key : write->keys) get_bit(key) = true;
+    Connection& connection = connections.at(connection_id);
+    const uint64_t salt = MixBits(connection_id);
+    is_dependent[index] =
+        index > connection.first_index &&
+        (connection.has_all_keys || write->has_all_keys ||
+         std::ranges::any_of(write->keys, [&](uint64_t key) { return earlier_keys.contains(key ^ salt); }));
+    connection.has_all_keys |=
+        write->has_all_keys || earlier_keys.size() + write->keys.size() > kMaxPipelineKeyCount;
+    if (index == connection.last_index || connection.has_all_keys) continue;
+    for (const uint64_t key : write->keys) earlier_keys.insert(key ^ salt);
   }
   return is_dependent;
 }

@@ -14,11 +14,16 @@
 
 namespace snapknn::node {
 
+// A write, the failures of a connection, or the writes of a batch count as having all keys beyond this many.
+constexpr size_t kMaxPipelineKeyCount = 100'000;
+
 // The writes that have failed since the client last showed that it had read all failures.
 struct PipelineFailures {
   uint64_t first_sequence = UINT64_MAX;
   Duration first_time{};
-  absl::flat_hash_set<uint32_t> keys;
+  bool has_client_paused =
+      false;  // Since the first failure, it has once had all replies and sent nothing more.
+  absl::flat_hash_set<uint64_t> keys;
   bool has_all_keys = false;
   // Of the first failed write that has one, and of the newest ones.
   std::optional<std::pair<uint64_t, uint64_t>> first_sequence_and_fingerprint;
@@ -31,12 +36,12 @@ struct PipelinedWrite {
     if (!failures || failures->first_sequence >= sequence) return false;
     if (has_all_keys) return failures->has_all_keys || !failures->keys.empty();
     return std::ranges::any_of(
-        keys, [&](uint32_t key) { return failures->has_all_keys || failures->keys.contains(key); });
+        keys, [&](uint64_t key) { return failures->has_all_keys || failures->keys.contains(key); });
   }
 
   uint64_t sequence = 0;
   std::optional<uint64_t> fingerprint;    // A retry has the same one.
-  absl::InlinedVector<uint32_t, 4> keys;  // The hashes of its IDs.
+  absl::InlinedVector<uint64_t, 2> keys;  // The hashes of its IDs and of its SOURCE.
   bool has_all_keys = false;              // Its IDs are too many, or unknown.
   std::shared_ptr<PipelineFailures> failures;
 };

@@ -388,7 +388,7 @@ ExportArguments ParseExport(Arguments arguments) {
 }
 
 pb::AdminRequest ParseLoad(Arguments arguments) {
-  constexpr size_t kMaxKeyCount = 3;
+  constexpr size_t kMaxKeyCount = 4;
   if (arguments.size() < 3 || arguments.size() > 2 + kMaxKeyCount) {
     throw Error(ErrorCode::kInvalid,
                 "KNN.LOAD has {} arguments, but takes run_id, known_run_count and 1 to {} keys",

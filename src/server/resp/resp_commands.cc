@@ -181,15 +181,16 @@ void RespConnection::RunOffset(Arguments arguments) {
 
 void RespConnection::RunWrite(Arguments arguments) {
   pb::WriteRequest request = ParseWrite(arguments);
-  const CommandSize size{.request_bytes = GetPayloadBytes(request)};
   waiting_write_ = write_pipeline_.AddWrite(&request, arrival_.GetArrivalTime(), has_more_input_);
+  const CommandSize size{.request_bytes = GetPayloadBytes(request),
+                         .state_bytes = waiting_write_->keys.size() * sizeof(uint64_t)};
   auto start = [this, request = std::move(request), origin = CreateOrigin()](uint64_t number) mutable {
     origin.pipelined_write = std::exchange(waiting_write_, nullptr);
     const auto complete = [self = GetSelf(), number,
                            write = origin.pipelined_write](Result<uint64_t> position) {
       const bool needs_retry = !position.IsOk() && position.GetError().GetCode() != ErrorCode::kInvalid &&
                                position.GetError().GetCode() != ErrorCode::kConflict;
-      self->write_pipeline_.FinishWrite(*write, needs_retry, self->front_end_.runtime.GetMonotonicTime());
+      self->FinishPipelinedWrite(*write, needs_retry);
       self->front_end_.counters.write_count += position.IsOk();
       self->CompleteReply(number, [&](RespWriter& writer) {
         position.IsOk() ? writer.WriteInteger(static_cast<int64_t>(position.GetValue()))

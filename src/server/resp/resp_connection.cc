@@ -112,7 +112,25 @@ void RespConnection::RecordUnreadCommand() {
 
 void RespConnection::RecordUnstartedCommand() {
   if (const auto write = std::exchange(waiting_write_, nullptr))
-    write_pipeline_.FinishWrite(*write, /*needs_retry=*/true, front_end_.runtime.GetMonotonicTime());
+    FinishPipelinedWrite(*write, /*needs_retry=*/true);
+}
+
+void RespConnection::FinishPipelinedWrite(const node::PipelinedWrite& write, bool needs_retry) {
+  write_pipeline_.FinishWrite(write, needs_retry, front_end_.runtime.GetMonotonicTime());
+  StartPipelineTimer();
+}
+
+void RespConnection::StartPipelineTimer() {
+  if (IsClosed() || write_pipeline_.GetByteCount() == 0 || std::exchange(has_pipeline_timer_, true)) return;
+  front_end_.runtime.StartTimer(kPipelineIdleTimeout, [connection = std::weak_ptr(GetSelf())] {
+    const std::shared_ptr<RespConnection> self = connection.lock();
+    if (!self || self->IsClosed()) return;
+    self->has_pipeline_timer_ = false;
+    if (!self->parser_.IsInsideCommand() && self->CountWaitingBytes() == 0)
+      self->write_pipeline_.DropFailuresIfIdle(self->front_end_.runtime.GetMonotonicTime());
+    self->UpdateCharge();
+    self->StartPipelineTimer();
+  });
 }
 
 void RespConnection::RefusePartialCommand(const Error& error) {
@@ -129,9 +147,9 @@ void RespConnection::UpdateCharge() {
   slot_.SetReadAheadBytes(read_ahead_bytes);
   const size_t command_bytes =
       deferred_ ? parser_.GetCommandByteCount() : parser_.GetBufferedByteCount() + waiting_request_bytes_;
-  charge_.SetByteCount(role_ == Role::kNone
-                           ? 0
-                           : GetBufferedByteCount() - read_ahead_bytes + command_bytes + pending_byte_count_);
+  charge_.SetByteCount(role_ == Role::kNone ? 0
+                                            : GetBufferedByteCount() - read_ahead_bytes + command_bytes +
+                                                  pending_byte_count_ + write_pipeline_.GetByteCount());
 }
 
 void RespConnection::UpdateReadAhead() {

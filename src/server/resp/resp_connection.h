@@ -90,6 +90,9 @@ class RespConnection : public net::Connection {
   void RecordUnreadCommand();
   // Call this when a parsed command is refused before it starts.
   void RecordUnstartedCommand();
+  void FinishPipelinedWrite(const node::PipelinedWrite& write, bool needs_retry);
+  // Frees the failures of the pipeline once the client is idle.
+  void StartPipelineTimer();
   bool IsBufferFull();
   // Returns false if the next command must wait for its share of the event loop. A turn then follows.
   bool TryAcquireLoopTime();
@@ -220,6 +223,7 @@ class RespConnection : public net::Connection {
   bool is_resp3_ = false;
   bool is_in_transaction_ = false;
   bool has_more_input_ = false;  // After the command that was parsed last.
+  bool has_pipeline_timer_ = false;
   WritePipeline write_pipeline_;
   std::shared_ptr<const node::PipelinedWrite> waiting_write_;  // It is parsed, but has not started.
   bool uses_inline_commands_ = false;                          // Whether the last known command was inline.

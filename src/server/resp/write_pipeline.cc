@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/bytes.h"
 #include "base/hash.h"
@@ -11,26 +12,30 @@
 namespace snapknn::server {
 namespace {
 
-// These two bound the failures of a connection to about 32 KB.
-constexpr size_t kMaxKeyCount = 3584;
 constexpr size_t kMaxFingerprintCount = 1024;
-// A client that has all replies and then sends nothing for this long is not within a pipeline.
-constexpr Duration kPipelineIdleTimeout = 1s;
 
 // An exclusion does not depend on its item.
 void CollectKeys(const pb::WriteRequest& request, node::PipelinedWrite& write) {
-  const auto add_keys = [&](uint32_t kind, std::initializer_list<std::string_view> blobs) {
-    for (const std::string_view ids : blobs) {
-      const size_t id_count = ids.size() / sizeof(uint64_t);
-      write.has_all_keys |= write.keys.size() + id_count > kMaxKeyCount;
-      for (size_t row = 0; row < id_count && !write.has_all_keys; ++row)
-        write.keys.push_back(static_cast<uint32_t>(MixBits(LoadValue<uint64_t>(ids, row))) << 1 | kind);
+  const std::array item_blobs{&request.item_ids(), &request.expired_item_ids(), &request.updated_item_ids(),
+                              &request.relabeled_item_ids()};
+  const std::array user_blobs{&request.user_ids(), &request.deleted_user_ids(), &request.excluded_user_ids(),
+                              &request.filtered_user_ids()};
+  size_t id_count = 0;
+  for (const auto& blobs : {item_blobs, user_blobs}) {
+    for (const std::string* ids : blobs) id_count += ids->size() / sizeof(uint64_t);
+  }
+  write.has_all_keys = id_count > node::kMaxPipelineKeyCount;
+  if (write.has_all_keys) return;
+  write.keys.reserve(id_count + (request.has_source() ? 1 : 0));
+  for (const auto& [blobs, salt] : {std::pair(item_blobs, MixBits(1)), std::pair(user_blobs, MixBits(2))}) {
+    for (const std::string* ids : blobs) {
+      for (size_t row = 0; row < ids->size() / sizeof(uint64_t); ++row)
+        write.keys.push_back(MixBits(LoadValue<uint64_t>(*ids, row)) ^ salt);
     }
-  };
-  add_keys(0, {request.item_ids(), request.expired_item_ids(), request.updated_item_ids(),
-               request.relabeled_item_ids()});
-  add_keys(1, {request.user_ids(), request.deleted_user_ids(), request.excluded_user_ids(),
-               request.filtered_user_ids()});
+  }
+  // The later writes of a source would get CONFLICT, and the client would retry those too.
+  if (request.has_source())
+    write.keys.push_back(XXH3_64bits(request.source().name().data(), request.source().name().size()));
 }
 
 uint64_t ComputeFingerprint(const pb::WriteRequest& request) {
@@ -51,7 +56,8 @@ uint64_t ComputeFingerprint(const pb::WriteRequest& request) {
 void AddFailure(const node::PipelinedWrite& write, Duration now, node::PipelineFailures& failures) {
   if (failures.first_sequence == UINT64_MAX) failures.first_time = now;
   failures.first_sequence = std::min(failures.first_sequence, write.sequence);
-  failures.has_all_keys |= write.has_all_keys || failures.keys.size() + write.keys.size() > kMaxKeyCount;
+  failures.has_all_keys |=
+      write.has_all_keys || failures.keys.size() + write.keys.size() > node::kMaxPipelineKeyCount;
   if (!failures.has_all_keys) failures.keys.insert(write.keys.begin(), write.keys.end());
   if (!write.fingerprint) return;
   const std::pair entry(write.sequence, *write.fingerprint);
@@ -65,9 +71,11 @@ void AddFailure(const node::PipelinedWrite& write, Duration now, node::PipelineF
 
 bool WritePipeline::HasClientReadFailures(const node::PipelinedWrite& write, Duration arrival_time) const {
   if (failures_->first_sequence == UINT64_MAX) return false;
-  if (!is_pipelined_ || arrival_time > failures_->first_time + node::kMaxRequestAge ||
-      (running_write_count_ == 0 && arrival_time > last_reply_time_ + kPipelineIdleTimeout))
+  if (!is_pipelined_ || arrival_time > failures_->first_time + node::kMaxRequestAge || IsIdle(arrival_time))
     return true;
+  // A pipeline may have the same write twice. A shared connection may never pause.
+  if (!failures_->has_client_paused && arrival_time < failures_->first_time + kPipelineIdleTimeout)
+    return false;
   const auto& first = failures_->first_sequence_and_fingerprint;
   return first && (write.fingerprint == first->second ||
                    std::ranges::count(failures_->fingerprints, write.fingerprint) > 0);
@@ -84,12 +92,25 @@ std::shared_ptr<const node::PipelinedWrite> WritePipeline::AddWrite(const pb::Wr
     write->fingerprint = ComputeFingerprint(*request);
     CollectKeys(*request, *write);
   }
+  if (failures_ && failures_->first_sequence != UINT64_MAX)
+    failures_->has_client_paused |= running_write_count_ == 0 && !had_more_input_;
+  had_more_input_ = has_more_input;
   // The writes in progress keep the earlier failures.
   if (!failures_ || HasClientReadFailures(*write, arrival_time))
     failures_ = std::make_shared<node::PipelineFailures>();
   write->failures = failures_;
   ++running_write_count_;
   return write;
+}
+
+size_t WritePipeline::GetByteCount() const {
+  return failures_ ? failures_->keys.capacity() * (sizeof(uint64_t) + 1) +
+                         failures_->fingerprints.size() * sizeof(uint64_t)
+                   : 0;
+}
+
+void WritePipeline::DropFailuresIfIdle(Duration now) {
+  if (IsIdle(now)) failures_.reset();
 }
 
 void WritePipeline::FinishWrite(const node::PipelinedWrite& write, bool needs_retry, Duration now) {

@@ -10,6 +10,9 @@
 
 namespace snapknn::server {
 
+// A client that has all replies and then sends nothing for this long is not within a pipeline.
+constexpr Duration kPipelineIdleTimeout = 1s;
+
 // The methods run on the event loop.
 class WritePipeline {
  public:
@@ -20,14 +23,23 @@ class WritePipeline {
   // `needs_retry` holds after an error that tells the client to retry.
   void FinishWrite(const node::PipelinedWrite& write, bool needs_retry, Duration now);
 
+  // Returns the memory of the failures.
+  size_t GetByteCount() const;
+  // Call this only while no input is waiting.
+  void DropFailuresIfIdle(Duration now);
+
  private:
+  bool IsIdle(Duration time) const {
+    return running_write_count_ == 0 && time > last_reply_time_ + kPipelineIdleTimeout;
+  }
   bool HasClientReadFailures(const node::PipelinedWrite& write, Duration arrival_time) const;
 
   std::shared_ptr<node::PipelineFailures> failures_;
   uint64_t write_count_ = 0;
   size_t running_write_count_ = 0;
   Duration last_reply_time_{};
-  bool is_pipelined_ = false;  // The client has once sent a write without awaiting the previous reply.
+  bool had_more_input_ = false;  // After the newest write.
+  bool is_pipelined_ = false;    // The client has once sent a write without awaiting the previous reply.
 };
 
 }  // namespace snapknn::server

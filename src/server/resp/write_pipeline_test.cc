@@ -47,26 +47,51 @@ TEST_F(WritePipelineTest, ARetryEndsTheRefusalsExceptForWritesInProgress) {
   for (const char* token : {"token", ""}) {
     Fail(AddWrite(token, 1));
     const Write running = AddWrite("running", 1);
+    now_ += 1s;
     const Write retry = AddWrite(token, 1);
     EXPECT_TRUE(Commit(retry));
     EXPECT_TRUE(Commit(AddWrite("next", 1)));
     EXPECT_FALSE(Commit(running));
+    now_ += 1s;
     EXPECT_TRUE(Commit(AddWrite("running", 1)));
   }
 }
 
 TEST_F(WritePipelineTest, AnUnreadOrLargeWriteCountsForAllIds) {
   Fail(pipeline_.AddWrite(nullptr, now_, true));
-  EXPECT_FALSE(Commit(AddWrite("removal", 1)));
+  EXPECT_FALSE(Commit(AddWrite("removal", 1, 1, /*has_more_input=*/false)));
   const Write unread_retry = AddWrite("unread", 1);
-  const Write removal_retry = AddWrite("removal", 1);
+  const Write removal_retry = AddWrite("removal", 1, 1, /*has_more_input=*/false);
   EXPECT_FALSE(Commit(unread_retry));
   EXPECT_FALSE(Commit(removal_retry));
   EXPECT_TRUE(Commit(AddWrite("unread", 1)));
 
-  Fail(AddWrite("large", 0, 10'000));
-  EXPECT_FALSE(Commit(AddWrite("removal", 9999)));
+  Fail(AddWrite("large", 0, node::kMaxPipelineKeyCount + 1));
+  EXPECT_FALSE(Commit(AddWrite("removal", 9999, 1, /*has_more_input=*/false)));
   EXPECT_TRUE(Commit(AddWrite("removal", 9999)));
+}
+
+TEST_F(WritePipelineTest, ADuplicateWithinThePipelineIsNoRetry) {
+  Fail(AddWrite("first", 1));
+  Fail(AddWrite("second", 2));
+  Fail(AddWrite("first", 1));
+  EXPECT_FALSE(Commit(AddWrite("removal", 2)));
+}
+
+TEST_F(WritePipelineTest, BulkWritesOfOtherIdsContinue) {
+  Fail(AddWrite("insert", 0, 50'000));
+  EXPECT_TRUE(Commit(AddWrite("removal", 50'000, 50'000)));
+  EXPECT_GT(pipeline_.GetByteCount(), 50'000 * sizeof(uint64_t));
+  pipeline_.DropFailuresIfIdle(now_ + 2s);
+  EXPECT_EQ(pipeline_.GetByteCount(), 0);
+}
+
+TEST_F(WritePipelineTest, TheWritesOfOneSourceDependOnEachOther) {
+  pb::WriteRequest request;
+  request.mutable_source()->set_name("source");
+  Fail(pipeline_.AddWrite(&request, now_, true));
+  request.set_token("next");
+  EXPECT_FALSE(Commit(pipeline_.AddWrite(&request, now_, true)));
 }
 
 TEST_F(WritePipelineTest, RefusalsEndWithoutARetry) {
@@ -80,7 +105,7 @@ TEST_F(WritePipelineTest, RefusalsEndWithoutARetry) {
 }
 
 TEST_F(WritePipelineTest, AClientThatAwaitsEachReplyIsNeverRefused) {
-  for (const uint64_t id_count : {1, 10'000}) {
+  for (const uint64_t id_count : {size_t{1}, node::kMaxPipelineKeyCount + 1}) {
     Fail(AddWrite("insert", 1, id_count, /*has_more_input=*/false));
     EXPECT_TRUE(Commit(AddWrite("removal", 1, 1, /*has_more_input=*/false)));
   }

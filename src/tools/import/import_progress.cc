@@ -3,6 +3,7 @@
 #include <absl/time/clock.h>
 
 #include <algorithm>
+#include <boost/asio/ip/host_name.hpp>
 #include <random>
 #include <sstream>
 #include <utility>
@@ -81,6 +82,9 @@ ImportProgress::ImportProgress(std::filesystem::path path, const std::string& cl
 std::vector<std::string> ImportProgress::ListLoadNames() const {
   std::vector names{plan_hash_, new_token_prefix_};
   if (!recorded_token_prefix_.empty()) names.push_back(recorded_token_prefix_);
+  // A run that is suspended before it has written the file has nothing else in common with its rerun.
+  if (!path_.empty())
+    names.push_back(boost::asio::ip::host_name() + ':' + weakly_canonical(absolute(path_)).string());
   return names;
 }
 

@@ -41,7 +41,7 @@ class ImportProgress {
 
   // Discards what was read, and reads the file again. Throws like the constructor.
   void Reload(const ImportPlan& plan);
-  // Returns up to three names, of which two runs share one if they have the same plan or the same file.
+  // Returns up to four names, of which two runs share one if they have the same plan or the same file.
   std::vector<std::string> ListLoadNames() const;
 
   // Returns whether an earlier run started to send exactly this plan.
