@@ -62,9 +62,11 @@ Runtime::TimerId Process::StartTimer(Duration delay, std::function<void()> callb
   });
   const auto true_delay =
       std::chrono::ceil<Duration>(std::min(delay, kMaxTimerDelay) / conditions_.clock_rate);
-  scheduler_.ScheduleEvent(true_delay, [weak_process = weak_from_this(), timer] {
+  scheduler_.ScheduleEvent(true_delay, [weak_process = weak_from_this(), timer, due_time] {
     const auto process = weak_process.lock();
-    if (process && process->callbacks_.contains(timer)) process->MarkReady(timer);
+    if (!process || !process->callbacks_.contains(timer)) return;
+    if (!process->first_ready_due_time_) process->first_ready_due_time_ = due_time;
+    process->MarkReady(timer);
   });
   return timer;
 }
@@ -140,6 +142,8 @@ void Process::SchedulePoll() {
 void Process::PollEventLoop() {
   is_poll_scheduled_ = false;
   if (is_halted_ || conditions_.is_paused) return;
+  // A real event loop runs the timer with the longest delay first, which is what RecordTimerDelay assumes.
+  if (const auto due_time = std::exchange(first_ready_due_time_, std::nullopt)) RecordTimerDelay(*due_time);
   Random& random = scheduler_.GetRandom();
   random.ShuffleElements(ready_callbacks_);
   for (const TimerId callback : ready_callbacks_) {

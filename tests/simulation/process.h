@@ -104,6 +104,7 @@ class Process : public Runtime, public std::enable_shared_from_this<Process> {
   std::map<TimerId, std::function<void()>> callbacks_;
   std::map<TimerId, std::function<void()>> storage_jobs_;
   std::vector<TimerId> ready_callbacks_;
+  std::optional<Duration> first_ready_due_time_;  // Of the timers among those.
   ResourceUsage usage_;
   Duration usage_time_ = scheduler_.GetTime();
   bool is_poll_scheduled_ = false;
