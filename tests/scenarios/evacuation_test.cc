@@ -140,12 +140,25 @@ TEST_P(EvacuationTest, LeavesALiveCopyOfEverySegment) {
   cluster_->AddMachine();
   for (const size_t machine : {kNodeCount, kNodeCount + 1})
     ASSERT_LT(MeasureTimeUntil([&] { return IsReady(machine); }), 2min);
-  // A writer stores a segment on its own disk and on those of its successors.
-  for (size_t machine = 0; machine < 3; ++machine) StartStop(machine);
+  // A writer draws two of its successors, so the test stops the three holders of a new write's segment.
+  const simulation::Disk::Image old_files = cluster_->GetDisk(0).GetImage();
+  ASSERT_TRUE(WriteRows(0).IsOk());
+  std::string segment_name;
+  for (const auto& [name, contents] : cluster_->GetDisk(0).GetImage()) {
+    if (name.ends_with(".segment") && !old_files.contains(name)) segment_name = name;
+  }
+  size_t observer = 0;
+  for (const size_t machine : cluster_->GetMachines()) {
+    if (cluster_->GetDisk(machine).GetImage().contains(segment_name)) {
+      StartStop(machine);
+    } else {
+      observer = machine;
+    }
+  }
   EXPECT_LT(MeasureStopSeconds(), 60);
   EXPECT_EQ(CountNewProbes("evacuated_node_left"), 3);
   AdvanceTime(2s);
-  EXPECT_EQ(GetStatus(kNodeCount).GetValue().unavailable_segment_count(), 0);
+  EXPECT_EQ(GetStatus(observer).GetValue().unavailable_segment_count(), 0);
   EXPECT_GT(CountNewProbes("segment_evacuated"), 0);
 }
 
