@@ -36,6 +36,7 @@ The pause has four commits instead of three. The runs vary more than that should
 `tests/scenarios/switch_test.cc` runs three simulated clusters of whole nodes. The real tool blocks on sockets, so a coroutine sends its steps, without its checks or its cleanup. `tests/tools/test_switch.py` kills the real tool at every step.
 
 The simulation found one mistake: the source counted its own `RESUME` as a renewal, which made the recovery from a kill take over 8 s.
+Killing a coordinator at every step of the real tool found another. A former source updated its destinations between the tool's status and its `PREPARE`, which then failed its comparison. The tool now repeats that step.
 
 ## Writes of redirected clients
 

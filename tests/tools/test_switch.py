@@ -403,6 +403,21 @@ def test_set_reads_during_the_pause_leaves_only_the_source_on(sides):
     readers.wait_for_model("v1")
 
 
+def test_a_rollback_continues_after_its_target_has_changed_its_destinations(sides):
+    old, new, readers = sides
+    complete_switch(old, new, readers)
+    setting = f"moved {new.cluster.endpoints[0]},{new.cluster.endpoints[0]}"
+    result = run_switch_with_fault(
+        new,
+        old,
+        create_step_pattern("PREPARE"),
+        0,
+        lambda _: run_snapknn("set", "--endpoint", old.cluster.directory, "--reads", setting),
+    )
+    assert result[:2] == (True, 0)
+    readers.wait_for_model("v1")
+
+
 @pytest.mark.slow
 def test_the_tool_is_killed_at_every_step(sides):
     assert interrupt_every_step(sides, EVERY_STEP) >= 10

@@ -169,7 +169,6 @@ class ReaderSwitch {
     deadline_ =
         SwitchClock::now() + std::min<std::chrono::milliseconds>(options_.timeout, std::chrono::years(1));
     pb::SwitchStep preparation;
-    preparation.set_expected_change_count(target_.GetState().change_count());
     preparation.set_keeps_reads(IsFenced(source_.GetReads()));
     pb::SwitchSource& source = *preparation.mutable_source();
     source.set_cluster_id(source_.GetStatus().cluster_id());
@@ -187,7 +186,24 @@ class ReaderSwitch {
     source_.RunStep(pb::SwitchStep::BEGIN, step);
     goal_ = ReadSource();
     target_.StartRenewals();
-    target_.RunStep(pb::SwitchStep::PREPARE, preparation);
+    PrepareTarget(std::move(preparation));
+  }
+
+  // The change count of a former source also advances when its destinations follow a node's failure.
+  void PrepareTarget(pb::SwitchStep step) {
+    for (const pb::SwitchStatus first_state = target_.GetState();;) {
+      step.set_expected_change_count(target_.GetState().change_count());
+      try {
+        return target_.RunStep(pb::SwitchStep::PREPARE, step);
+      } catch (const Error& error) {
+        if (error.GetCode() != ErrorCode::kConflict || first_state.release_id().empty()) throw;
+        target_.RefreshStatus();
+        if (target_.GetState().phase() != "IDLE" ||
+            target_.GetState().release_id() != first_state.release_id() ||
+            target_.GetReads().mode() != pb::ReadSetting::MOVED || SwitchClock::now() >= deadline_)
+          throw;
+      }
+    }
   }
 
   // Returns a sentence about a failure, or an empty string.
