@@ -161,11 +161,11 @@ Duration TokenStore::GetRetention() const {
 }
 
 uint64_t TokenStore::FindObsoleteRunsEnd() const {
-  // The rest of the memory is for the recent tokens, and for those that arrive until the next call.
-  constexpr double kMaxMemoryFraction = 0.5;
+  // The recent tokens take up to an eighth. The rest is for those that arrive until the next call.
+  constexpr double kMaxMemoryFraction = 0.625;
   constexpr double kMaxDiskFraction = 0.01;
   const auto& runs = state_.token_runs.rows;
-  double memory_bytes = 0;
+  double memory_bytes = recent_.size() * kRecentTokenBytes;
   double segment_bytes = 0;
   for (const auto& [key, run] : runs | std::views::reverse) {
     memory_bytes += run.token_count() * kRunTokenBytes;

@@ -299,6 +299,20 @@ TEST(SnapshotLeaseTest, ReachesTheLastEndpointIfAllOthersAreSilent) {
               testing::Contains(ElementsAre("KNN.EXPORT", "SNAPSHOT", "4", "LEASE", testing::_, "RELEASE")));
 }
 
+TEST(SnapshotLeaseTest, ContinuesAnExportThroughTheFinalization) {
+  const auto format_status = [](int version) {
+    const std::string json = fmt::format(R"({{"cluster_version": {}}})", version);
+    return fmt::format("${}\r\n{}\r\n", json.size(), json);
+  };
+  ScriptedServer lease_server({format_status(8), "*2\r\n+snapshot\r\n:4\r\n", "*0\r\n", "+OK\r\n"});
+  ScriptedServer page_server({"-INVALID labels\r\n", format_status(9), "*0\r\n"});
+  Client client({.endpoints = {page_server.GetEndpoint()}});
+  SnapshotLease({.endpoints = {lease_server.GetEndpoint()}}).ReadPages(client, {}, [](pb::ExportReply) {});
+  const std::vector<Arguments> commands = page_server.GetCommands();
+  EXPECT_THAT(commands.front(), testing::Not(testing::Contains("WITHLABELS")));
+  EXPECT_THAT(commands.back(), testing::Contains("WITHLABELS"));
+}
+
 TEST(ClientTest, SplitLookupReadsOneSnapshot) {
   const auto format_reply = [](int snapshot, size_t user_count) {
     return fmt::format("*2\r\n:{}\r\n*{}\r\n{}", snapshot, user_count,

@@ -67,6 +67,19 @@ void HoldPin(const std::stop_token& stop, const ClientOptions& options, pb::PinR
   }
 }
 
+pb::ExportReply ExportPage(Client& client, pb::ExportRequest& request) {
+  try {
+    return client.ExportShard(request);
+  } catch (const Error& error) {
+    // The upgrade may have been finalized since the export began.
+    if (error.GetCode() != ErrorCode::kInvalid || request.with_labels() ||
+        client.GetStatus().cluster_version() < kClusterVersion9)
+      throw;
+  }
+  request.set_with_labels(true);
+  return client.ExportShard(request);
+}
+
 }  // namespace
 
 SnapshotLease::SnapshotLease(const ClientOptions& options, std::optional<uint64_t> snapshot) {
@@ -98,7 +111,7 @@ void SnapshotLease::ReadPages(Client& client, pb::ExportRequest request,
   request.set_cursor(0);
   request.set_with_labels(accepts_label_keyword_);
   do {
-    pb::ExportReply page = client.ExportShard(request);
+    pb::ExportReply page = ExportPage(client, request);
     request.set_cursor(page.next_cursor());
     handle_page(std::move(page));
   } while (request.cursor() != 0 && !stop.stop_requested());
