@@ -419,8 +419,10 @@ def test_a_rollback_continues_after_its_target_has_changed_its_destinations(side
 
 
 @pytest.mark.slow
-def test_the_tool_is_killed_at_every_step(sides):
-    assert interrupt_every_step(sides, EVERY_STEP) >= 10
+def test_the_tool_is_killed_at_every_step(start_cluster, tmp_path):
+    """Most kills cost 5 s, so the log of the module's clusters would run out of takedowns."""
+    with run_sides(start_cluster, tmp_path, node_count=1) as own_sides:
+        assert interrupt_every_step(own_sides, EVERY_STEP) >= 10
 
 
 @pytest.mark.slow
