@@ -17,7 +17,7 @@ The node cannot see when the client has read a failure. It takes the retry of a 
 
 **Test.** `WritePipelineTest` and `tests/server/test_pipeline_order.py`.
 
-An independent model tester broke the first version in three ways. A write that occurred twice in the pipeline counted as the retry, so a retry now needs a pause or 1 s.
+An independent model tester broke the first version in four ways. A retry in the middle of a pipeline also dropped that pipeline's own failures, so it now drops only those before the last pause. A write that occurred twice in the pipeline counted as the retry, so a retry now needs a pause or 1 s.
 Later writes of a failed `SOURCE` got `CONFLICT`, which recorded nothing, so the name is a key too. And with at most 3,584 keys of 32 bits, a removal of 16,000 IDs starved behind one insert on a full cluster.
 
 **Cost.** 8 bytes per ID of a write in progress, and about 9 to 20 per failed ID, up to 100,000 each. Both count toward the node's client buffers. A coordinator of release 0.7 ignores the marks within a batch.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/hash.h"
@@ -54,7 +55,7 @@ uint64_t ComputeFingerprint(const pb::WriteRequest& request) {
 }
 
 void AddFailure(const node::PipelinedWrite& write, Duration now, node::PipelineFailures& failures) {
-  if (failures.first_sequence == UINT64_MAX) failures.first_time = now;
+  if (failures.IsEmpty()) failures.first_time = now;
   failures.first_sequence = std::min(failures.first_sequence, write.sequence);
   failures.has_all_keys |=
       write.has_all_keys || failures.keys.size() + write.keys.size() > node::kMaxPipelineKeyCount;
@@ -67,18 +68,52 @@ void AddFailure(const node::PipelinedWrite& write, Duration now, node::PipelineF
   failures.fingerprints.push_back(*write.fingerprint);
 }
 
+// `later` keeps its fingerprints, since the client retries its newest pipeline.
+void MergeFailures(const node::PipelineFailures& earlier, node::PipelineFailures& later) {
+  later.first_time = earlier.first_time;
+  later.has_all_keys |=
+      earlier.has_all_keys || earlier.keys.size() + later.keys.size() > node::kMaxPipelineKeyCount;
+  if (!later.has_all_keys) later.keys.insert(earlier.keys.begin(), earlier.keys.end());
+  const size_t count =
+      std::min(earlier.fingerprints.size(), kMaxFingerprintCount - later.fingerprints.size());
+  later.fingerprints.insert(later.fingerprints.begin(),
+                            earlier.fingerprints.end() - static_cast<ptrdiff_t>(count),
+                            earlier.fingerprints.end());
+}
+
+bool IsRetryOrLate(const node::PipelinedWrite& write, Duration arrival_time,
+                   const node::PipelineFailures& failures) {
+  const auto& first = failures.first_sequence_and_fingerprint;
+  return arrival_time > failures.first_time + node::kMaxRequestAge ||
+         (first && (write.fingerprint == first->second ||
+                    std::ranges::count(failures.fingerprints, write.fingerprint) > 0));
+}
+
+size_t CountFailureBytes(const node::PipelineFailures* failures) {
+  if (failures == nullptr) return 0;
+  return failures->keys.capacity() * (sizeof(uint64_t) + 1) +
+         failures->fingerprints.size() * sizeof(uint64_t);
+}
+
 }  // namespace
 
-bool WritePipeline::HasClientReadFailures(const node::PipelinedWrite& write, Duration arrival_time) const {
-  if (failures_->first_sequence == UINT64_MAX) return false;
-  if (!is_pipelined_ || arrival_time > failures_->first_time + node::kMaxRequestAge || IsIdle(arrival_time))
-    return true;
-  // A pipeline may have the same write twice. A shared connection may never pause.
-  if (!failures_->has_client_paused && arrival_time < failures_->first_time + kPipelineIdleTimeout)
-    return false;
-  const auto& first = failures_->first_sequence_and_fingerprint;
-  return first && (write.fingerprint == first->second ||
-                   std::ranges::count(failures_->fingerprints, write.fingerprint) > 0);
+// The writes in progress keep the failures that are dropped here.
+void WritePipeline::DropReadFailures(const node::PipelinedWrite& write, Duration arrival_time) {
+  if (!is_pipelined_ || IsIdle(arrival_time)) earlier_failures_.reset();
+  if (failures_ && !failures_->IsEmpty()) {
+    if (!is_pipelined_ || IsIdle(arrival_time)) {
+      failures_.reset();
+    } else if (running_write_count_ == 0 && !had_more_input_) {
+      if (earlier_failures_) MergeFailures(*earlier_failures_, *failures_);
+      earlier_failures_ = std::exchange(failures_, nullptr);
+    } else if (arrival_time >= failures_->first_time + kPipelineIdleTimeout &&
+               IsRetryOrLate(write, arrival_time, *failures_)) {
+      // A shared connection may never pause. An earlier match may be a duplicate within one pipeline.
+      failures_.reset();
+      earlier_failures_.reset();
+    }
+  }
+  if (earlier_failures_ && IsRetryOrLate(write, arrival_time, *earlier_failures_)) earlier_failures_.reset();
 }
 
 std::shared_ptr<const node::PipelinedWrite> WritePipeline::AddWrite(const pb::WriteRequest* request,
@@ -92,25 +127,23 @@ std::shared_ptr<const node::PipelinedWrite> WritePipeline::AddWrite(const pb::Wr
     write->fingerprint = ComputeFingerprint(*request);
     CollectKeys(*request, *write);
   }
-  if (failures_ && failures_->first_sequence != UINT64_MAX)
-    failures_->has_client_paused |= running_write_count_ == 0 && !had_more_input_;
+  DropReadFailures(*write, arrival_time);
   had_more_input_ = has_more_input;
-  // The writes in progress keep the earlier failures.
-  if (!failures_ || HasClientReadFailures(*write, arrival_time))
-    failures_ = std::make_shared<node::PipelineFailures>();
+  if (!failures_) failures_ = std::make_shared<node::PipelineFailures>();
   write->failures = failures_;
+  write->earlier_failures = earlier_failures_;
   ++running_write_count_;
   return write;
 }
 
 size_t WritePipeline::GetByteCount() const {
-  return failures_ ? failures_->keys.capacity() * (sizeof(uint64_t) + 1) +
-                         failures_->fingerprints.size() * sizeof(uint64_t)
-                   : 0;
+  return CountFailureBytes(failures_.get()) + CountFailureBytes(earlier_failures_.get());
 }
 
 void WritePipeline::DropFailuresIfIdle(Duration now) {
-  if (IsIdle(now)) failures_.reset();
+  if (!IsIdle(now)) return;
+  failures_.reset();
+  earlier_failures_.reset();
 }
 
 void WritePipeline::FinishWrite(const node::PipelinedWrite& write, bool needs_retry, Duration now) {

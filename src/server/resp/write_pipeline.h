@@ -32,9 +32,10 @@ class WritePipeline {
   bool IsIdle(Duration time) const {
     return running_write_count_ == 0 && time > last_reply_time_ + kPipelineIdleTimeout;
   }
-  bool HasClientReadFailures(const node::PipelinedWrite& write, Duration arrival_time) const;
+  void DropReadFailures(const node::PipelinedWrite& write, Duration arrival_time);
 
-  std::shared_ptr<node::PipelineFailures> failures_;
+  std::shared_ptr<node::PipelineFailures> failures_;  // See node::PipelinedWrite.
+  std::shared_ptr<node::PipelineFailures> earlier_failures_;
   uint64_t write_count_ = 0;
   size_t running_write_count_ = 0;
   Duration last_reply_time_{};

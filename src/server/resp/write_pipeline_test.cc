@@ -78,6 +78,14 @@ TEST_F(WritePipelineTest, ADuplicateWithinThePipelineIsNoRetry) {
   EXPECT_FALSE(Commit(AddWrite("removal", 2)));
 }
 
+TEST_F(WritePipelineTest, ARetryKeepsTheFailuresOfItsOwnPipeline) {
+  Fail(AddWrite("other", 3));
+  Fail(AddWrite("retried", 2, 1, /*has_more_input=*/false));
+  Fail(AddWrite("insert", 1));
+  EXPECT_TRUE(Commit(AddWrite("retried", 2)));
+  EXPECT_FALSE(Commit(AddWrite("removal", 1)));
+}
+
 TEST_F(WritePipelineTest, BulkWritesOfOtherIdsContinue) {
   Fail(AddWrite("insert", 0, 50'000));
   EXPECT_TRUE(Commit(AddWrite("removal", 50'000, 50'000)));
