@@ -1,6 +1,7 @@
 // Checks that a failure discards a bounded amount of work: rounds shrink, and transfers and drains continue.
 #include <numeric>
 
+#include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
 
 namespace snapknn::node::resumed_work_test {

@@ -1,4 +1,5 @@
 // Checks the erasure of deleted users while compactions are slow.
+#include "protocol/records.h"
 #include "scenarios/cluster_fixture.h"
 
 namespace snapknn::node::slow_erasure_test {
@@ -133,14 +134,20 @@ TEST_P(SlowErasureTest, ReportsTheDelayUntilTheUsersAreErased) {
   EXPECT_FALSE(AreUsersStored());
 }
 
+// A replaced segment that outlives its term is removed only as an orphan, two GC generations later.
 TEST_P(SlowErasureTest, ErasesInTimeIfEveryTermIsShort) {
   PublishWrite(PublishUsers());
+  const auto read_generation = [&] {
+    return ParseMessage<pb::Head>(cluster_->GetMetadata().GetNewestHead()).gc_generation();
+  };
+  const uint64_t first_generation = read_generation();
   for (const Duration end_time = scheduler_.GetTime() + erase_timeout_; scheduler_.GetTime() < end_time;) {
     KillAllNodes();
     StartAllNodes();
     ASSERT_LT(MeasureTimeUntil([&] { return TakeSnapshot(0).IsOk(); }), 1min);
     AdvanceTime(1s);
   }
+  EXPECT_GE(read_generation(), first_generation + 4);
   EXPECT_TRUE(!AreUsersStored() || IsErasureReportedOverdue());
 }
 
