@@ -20,13 +20,14 @@ def test_given_interval_replaces_one_that_was_set(start_cluster):
 def test_added_nodes_get_no_port_of_the_stopped_cluster(tmp_path):
     """Both launches start at the same port, in namespaces with a /tmp and a network of their own."""
     script = """
-        exec 3<"$0"  # The binary may be under /tmp.
-        mount --bind "$1" /tmp
+        touch "$1/snapknn"
+        mount --bind "$0" "$1/snapknn"  # The binary may be under /tmp.
+        mount --rbind "$1" /tmp
         ip link set lo up
         for count in 1 2; do
           head --bytes 8 /dev/zero >"/tmp/snapknn-port-cursor-$(id -u)"
-          /proc/self/fd/3 cluster up --directory /tmp --nodes "$count" --threads-per-node 1 --no-wait || true
-          /proc/self/fd/3 cluster down --directory /tmp
+          /tmp/snapknn cluster up --directory /tmp --nodes "$count" --threads-per-node 1 --no-wait || true
+          /tmp/snapknn cluster down --directory /tmp
         done
     """
     subprocess.run([*UNSHARE_COMMAND, "sh", "-ec", script, BINARY, tmp_path], check=True)
