@@ -31,9 +31,10 @@ TOKEN = "unpublished"
 # The binary that wrote "0.3.0-runs" had Tuning::max_unpacked_segment_count = 40, so it wrote delta runs.
 # A development build of 0.6.0 wrote "format-6".
 ARCHIVE_NAMES = ["0.1.0", "0.1.0-tokens", "0.2.0", "0.3.0", "0.3.0-runs", "0.4.0", "0.5.0", "format-6"]
-ARCHIVE_NAMES += ["0.6.0", "0.6.0-compacted", "0.7.0"]
+ARCHIVE_NAMES += ["0.6.0", "0.6.0-compacted", "0.7.0", "0.8.0"]
 TOKEN_REVISION, FEED_REVISION, ERASURE_REVISION, DELTA_RUN_REVISION = 1, 2, 3, 4
 PACKED_COMPACTION_REVISION, BITMAP_REVISION, LABEL_REVISION = 6, 7, 8
+LOAD_RUN_REVISION = 11
 # These have a short --erase-timeout, under which no change record is a bitmap.
 COMPACTED_ARCHIVE_NAMES = {"0.5.0", "0.6.0-compacted"}
 ERASE_TIMEOUT_S = 10
@@ -149,6 +150,9 @@ def write_archive(path, directory):
         assert record["hot_item_count"] > 0 and record["region_count"] > 1
         run_snapknn("backup", "--endpoint", cluster.endpoints[0], "--directory", directory / "backup")
         wait_until(lambda: checked.get_client().get_status()["phase"] == "idle", "the cluster is idle")
+        if get_revision(path) >= LOAD_RUN_REVISION:
+            for run_id in (1, 2):  # Both have the key 7.
+                checked.get_client().execute("KNN.LOAD", run_id, run_id - 1, 7)
         checked.get_client().send_write(last_write, TOKEN)
     shutil.rmtree(directory / "cluster/logs")
     with tarfile.open(path, "w:xz", preset=9) as archive:
@@ -215,6 +219,10 @@ def check_archive(path, directory):
         finalize_upgrade(cluster, checked.get_client())
         checked.send_write(dataclasses.replace(history[1], item_ids=range(9000, 9100)))
         checked.check_snapshot(100_000)
+        if revision >= LOAD_RUN_REVISION:
+            writes = [["KNN.WRITE", "LOAD", run_id] for run_id in (1, 2)]
+            superseded, current = checked.get_client().execute_pipeline(writes)
+            assert "has superseded" in str(superseded) and current > position
 
     with closing(Cluster(directory / "restored", node_count=1, **SETTINGS)) as cluster:
         cluster.start()

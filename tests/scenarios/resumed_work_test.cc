@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "protocol/records.h"
+#include "rpc/method.h"
 #include "scenarios/cluster_fixture.h"
 
 namespace snapknn::node::resumed_work_test {
