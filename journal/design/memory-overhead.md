@@ -28,7 +28,7 @@ These were judged by arithmetic, and not built.
 
 - After a loss, new overhead up to the share that a loss adds stays unnoticed. Without a loss, such a node still stays within 75% of its limit.
 - During a steady load, growing overhead is noticed up to 5 s later than before.
-- Sparing moves one share of the rows and ends an epoch, in each term of a cluster that needs it. It needs 8 other holders, so a smaller cluster is still charged for its coordinator.
+- Sparing moves one share of the rows and ends an epoch, in each term of a cluster that needs it. It needs 9 members, so a smaller cluster is still charged for its coordinator.
 - A former coordinator is an ordinary holder again. On 128 nodes of 116 MB, its required memory fell from 50 MB to the median of 44.
 - The merge's memory is the growth since its start, up to an estimate from its rows and labels. So it can hide that much other growth while it runs.
 

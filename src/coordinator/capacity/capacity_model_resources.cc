@@ -68,7 +68,10 @@ void CapacityModel::UpdateSparedCoordinator(Duration now) {
   const Resources without_share = SumResources("", {}, node);
   const double gain_bytes = (without_share.usable_memory_bytes - without_share.unusable_memory_bytes) -
                             (with_share.usable_memory_bytes - with_share.unusable_memory_bytes);
-  const double min_gain_bytes = is_spared ? 0 : kMinGainFraction * without_share.usable_memory_bytes;
+  // A previous coordinator may have admitted rows that fit only without the share.
+  const double min_gain_bytes = is_spared || GetMemoryDemand(with_share, Backlog()).IsShort()
+                                    ? 0
+                                    : kMinGainFraction * without_share.usable_memory_bytes;
   spared_coordinator_ = gain_bytes > min_gain_bytes ? node : rpc::kNoNode;
   if (!is_spared) spare_start_time_ = now;
 }
@@ -109,7 +112,6 @@ Resources CapacityModel::SumResources(std::string_view drained_name, const Usage
   std::vector<const pb::NodeStatus*> nodes;
   std::vector<Holder> holders;
   std::vector<Holder> empty_nodes;
-  bool has_spared_node = false;
   DiskSizes member_limits;
   DiskSizes limits;
   DiskSizes free_sizes;
@@ -132,7 +134,6 @@ Resources CapacityModel::SumResources(std::string_view drained_name, const Usage
     // Only `spared_node` decides about a coordinator that is marked for its state.
     const bool is_empty =
         node == spared_node || (topology.GetMember(node).lacks_memory() && node != spared_coordinator_);
-    has_spared_node |= node == spared_node;
     (is_empty ? empty_nodes : holders)
         .push_back(
             {&report, std::max(0.0, overhead_bytes - kOverheadFraction * report.memory_limit_bytes())});
@@ -149,6 +150,8 @@ Resources CapacityModel::SumResources(std::string_view drained_name, const Usage
   resources.survives_domain_loss = member_count - surviving_member_count > 1;
   const double survivor_count = std::min(nodes.size(), surviving_member_count);
 
+  // If the spared node itself leaves, its successor gives up a share.
+  const bool has_spared_node = spared_node != rpc::kNoNode;
   SetMemoryLimits(holders.empty() ? empty_nodes : holders,
                   std::max<double>(1, std::min(nodes.size(), surviving_member_count - has_spared_node)),
                   resources);

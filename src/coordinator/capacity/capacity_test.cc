@@ -63,6 +63,13 @@ class CapacityTest : public testing::Test {
         [&](pb::Placement& placement) { placement.mutable_members(nodes_.size())->set_incarnation(0); });
   }
 
+  void ApplyMarks() {
+    EditPlacement([&](pb::Placement& placement) {
+      for (pb::Member& member : *placement.mutable_members()) member.clear_lacks_memory();
+      capacity_.MarkSparedCoordinator(placement);
+    });
+  }
+
   void CreateRegionsOfTwoNodes() {
     EditPlacement([&](pb::Placement& placement) {
       placement.mutable_plan()->clear_groups();
@@ -256,13 +263,6 @@ class ThousandNodeTest : public CapacityTest {
     for (size_t index = 0; index < kNodeCount; ++index)
       nodes_[index].set_required_memory_bytes((index == 0 ? 86 : 42 + index % 5) * kMegabyte);
   }
-
-  void ApplyMarks() {
-    EditPlacement([&](pb::Placement& placement) {
-      placement.mutable_members(0)->clear_lacks_memory();
-      capacity_.MarkSparedCoordinator(placement);
-    });
-  }
 };
 
 TEST_F(ThousandNodeTest, NewItemReachesAtMost50Nodes) {
@@ -313,6 +313,70 @@ TEST_F(ThousandNodeTest, CoordinatorGetsItsShareBackOnceItsStateHasShrunk) {
   RecordAndDescribe(1h);
   ApplyMarks();
   EXPECT_THAT(state_.topology->GetPlacement().primaries(), Contains(0));
+}
+
+// The coordinator's state takes 60% of its limit, and the other nodes hold 0.99 of their capacity.
+class FullSparedClusterTest : public CapacityTest {
+ protected:
+  void FillCluster(uint32_t node_count, uint32_t domain_count) {
+    CreateCluster(node_count, 1000 * kMegabyte, 100'000 * kMegabyte);
+    EditPlacement([&](pb::Placement& placement) {
+      for (uint32_t node = 0; node < node_count; ++node)
+        placement.mutable_members(node)->set_failure_domain(std::to_string(node * domain_count / node_count));
+    });
+    state_.head.set_coordinator_name(nodes_[0].name());
+    StoreRows(CountItems(0.99, node_count - node_count / domain_count - 1));
+    AddRequiredMemory(0, 600 * kMegabyte);
+    ASSERT_NEAR(RecordAndDescribe().memory_capacity_used(), 0.99, 1e-4);
+    ApplyMarks();
+  }
+
+  void ReplaceCoordinator(uint64_t state_bytes) {
+    nodes_.erase(nodes_.begin());
+    EditPlacement([](pb::Placement& placement) { placement.mutable_members(0)->set_incarnation(0); });
+    state_.head.set_coordinator_name(nodes_[0].name());
+    StoreRows(state_.head.totals().item_count());
+    AddRequiredMemory(0, state_bytes);
+  }
+
+  void ExpectSameCapacity(rpc::NodeId coordinator) {
+    for (const Duration time : {1h, 2h}) {
+      EXPECT_NEAR(RecordAndDescribe(time).memory_capacity_used(), 0.99, 1e-4);
+      ApplyMarks();
+      EXPECT_THAT(state_.topology->GetPlacement().primaries(), testing::Each(testing::Ne(coordinator)));
+    }
+  }
+};
+
+TEST_F(FullSparedClusterTest, LossOfANodeCostsNoCapacity) {
+  FillCluster(9, 9);
+  LoseLastNode();
+  ExpectSameCapacity(0);
+}
+
+TEST_F(FullSparedClusterTest, LossOfAFailureDomainCostsNoCapacity) {
+  FillCluster(12, 3);
+  while (nodes_.size() > 8) LoseLastNode();
+  ExpectSameCapacity(0);
+}
+
+TEST_F(FullSparedClusterTest, LossOfTheCoordinatorCostsNoCapacity) {
+  FillCluster(9, 9);
+  ReplaceCoordinator(600 * kMegabyte);
+  ExpectSameCapacity(1);
+}
+
+// The gain is below a 20th of the capacity.
+TEST_F(FullSparedClusterTest, SuccessorIsSparedIfTheRowsFitOnlyThen) {
+  FillCluster(9, 9);
+  ReplaceCoordinator(200 * kMegabyte);
+  ExpectSameCapacity(1);
+}
+
+TEST_F(FullSparedClusterTest, DrainOfTheCoordinatorCostsAHolder) {
+  FillCluster(9, 9);
+  for (const std::string_view name : {"node-0", "node-1"})
+    EXPECT_EQ(capacity_.GetModel().SumResources(name).surviving_holder_count, 6) << name;
 }
 
 TEST_F(CapacityTest, MemoryIsUnevenOnlyIfOneGroupExceedsTheOthers) {

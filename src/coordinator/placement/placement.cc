@@ -251,9 +251,13 @@ void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& pla
 }
 
 bool CanSpareCoordinator(const pb::Placement& placement, rpc::NodeId node) {
-  // In a smaller cluster, the coordinator's state costs less capacity than its share.
-  constexpr int kMinOtherHolderCount = 8;
-  if (std::cmp_greater_equal(node, placement.members_size())) return false;
+  // In a smaller cluster, the coordinator's state costs less capacity than its share. Members that are down
+  // or drained count, because the rows that were admitted before must still fit.
+  constexpr int kMinMemberCount = 9;
+  constexpr int kMinOtherHolderCount = 2;  // A primary and a backup.
+  if (placement.members_size() < kMinMemberCount || std::cmp_greater_equal(node, placement.members_size()) ||
+      CountSurvivingMembers(placement) <= kMinOtherHolderCount)
+    return false;
   const pb::Member& member = placement.members(static_cast<int>(node));
   return member.incarnation() != 0 && !member.is_draining() &&
          std::ranges::count_if(placement.members(), IsEligible) - IsEligible(member) >= kMinOtherHolderCount;

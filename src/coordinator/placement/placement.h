@@ -30,7 +30,8 @@ void SetLiveMembers(pb::Placement& placement, std::span<const pb::Member> respon
 void MarkMembersThatLackMemory(const pb::Placement& previous, pb::Placement& placement,
                                const ClusterLoad& load);
 
-// Returns whether `node` is live, and enough other members hold shards to spare the coordinator its share.
+// Returns whether `node` is live, and the cluster is large enough to spare the coordinator its share. The
+// loss of another node or of a failure domain does not change the result.
 bool CanSpareCoordinator(const pb::Placement& placement, rpc::NodeId node);
 
 // Returns whether at most one member holds shards, and another that has `lacks_memory` has room for twice its
