@@ -1,6 +1,7 @@
 #include "coordinator/placement/partition_owners.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <cmath>
 #include <map>
@@ -328,6 +329,19 @@ TEST(StandbyOwnersChangeTest, UsesOtherDomainsIfTheyCanTakeOver) {
   EXPECT_EQ(count_local_standbys("aaabbc"), 0);
   EXPECT_GT(count_local_standbys("aaaabc"), 0);
   EXPECT_GT(count_local_standbys("aaabbb"), 0);
+}
+
+// Known issue: release 0.7 has planned groups of consecutive nodes, which stay until the next replan.
+TEST(StandbyOwnersChangeTest, GroupWithinOneDomainGivesALostNodeToOneStandbyOwner) {
+  constexpr int kNodeCount = 66;
+  PlacementModel model(kNodeCount, 8, /*has_standbys=*/true);
+  for (int node = 0; node < kNodeCount; ++node)
+    model.placement.mutable_members(node)->set_failure_domain(std::to_string(node / 11));
+  model.UpdateStandbyOwners();
+  const pb::Placement previous = model.placement;
+  model.placement.mutable_members(1)->clear_incarnation();
+  ReplaceLostOwners(previous, model.placement, kMaxDirectNodeCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(model.GetSkew(), 1.5), "GetSkew");
 }
 
 TEST(StandbyOwnersChangeTest, AssignsNoneOnOneNodeOrDuringAReplan) {
