@@ -106,6 +106,7 @@ uint64_t PartitionTransfer::ChoosePageWidth() const {
 
 std::map<rpc::NodeId, pb::StepRequest> PartitionTransfer::CreateStep(bool sends_page) {
   pb::StepRequest::TransferPartitions transfer;
+  const bool has_sent_page = install_.has_value();
   if (install_) *transfer.mutable_install() = *std::exchange(install_, std::nullopt);
   if (!options_.is_move && !options_.is_standby && !HasUnsentPages()) {
     transfer.mutable_install()->set_completes_rebuild(true);
@@ -114,17 +115,42 @@ std::map<rpc::NodeId, pb::StepRequest> PartitionTransfer::CreateStep(bool sends_
   std::map<rpc::NodeId, pb::StepRequest> requests;
   for (const rpc::NodeId node : topology_->GetLiveNodes())
     *requests[node].mutable_transfer_partitions() = transfer;
-  for (pb::PartitionDigest& digest : std::exchange(partition_digests_, {})) {
-    pb::StepRequest& request = requests.at(GetDestination(digest.region(), digest.shard()));
-    *request.mutable_transfer_partitions()->mutable_install()->add_partition_digests() = std::move(digest);
-  }
-  for (auto& [node, partitions] : std::exchange(incomplete_partitions_, {})) {
-    auto& install = *requests.at(node).mutable_transfer_partitions()->mutable_install();
-    for (auto& [shard, shard_partitions] : partitions)
-      *install.add_partitions() = std::move(shard_partitions);
-  }
+  if (has_sent_page) AddInstalledPartitions(requests);
   if (sends_page && HasUnsentPages()) AddPage(requests);
   return requests;
+}
+
+void PartitionTransfer::AddInstalledPartitions(std::map<rpc::NodeId, pb::StepRequest>& requests) {
+  const auto get_install = [&](rpc::NodeId node) {
+    return requests.at(node).mutable_transfer_partitions()->mutable_install();
+  };
+  for (const auto& [node, shards] : std::exchange(completed_shards_, {}))
+    get_install(node)->mutable_completed_shards()->Assign(shards.begin(), shards.end());
+  for (pb::PartitionDigest& digest : std::exchange(partition_digests_, {})) {
+    auto* install = get_install(GetDestination(digest.region(), digest.shard()));
+    *install->add_partition_digests() = std::move(digest);
+  }
+  for (const auto& [index, shard] : shards_) {
+    if (shard.start.row_order_id() == 0 || shard.start.position() == kPagePositionCount) continue;
+    for (const uint32_t region : shard.regions) {
+      auto& partitions = *get_install(GetDestination(region, index))->mutable_partitions();
+      if (partitions.empty() || partitions.rbegin()->shard() != index) {
+        partitions.Add()->set_shard(index);
+        *partitions.rbegin()->mutable_page_end() = shard.start;
+      }
+      partitions.rbegin()->add_regions(region);
+    }
+  }
+}
+
+void PartitionTransfer::CompleteShard(uint32_t index) {
+  for (const uint32_t region : shards_.at(index).regions) {
+    std::vector<uint32_t>& shards = completed_shards_[GetDestination(region, index)];
+    if (shards.empty() || shards.back() != index) shards.push_back(index);
+  }
+  shards_.erase(index);
+  // The destinations of the hot items must index them too.
+  install_->clear_upcoming_ratio();
 }
 
 void PartitionTransfer::AddPage(std::map<rpc::NodeId, pb::StepRequest>& requests) {
@@ -164,13 +190,6 @@ void PartitionTransfer::AddPage(std::map<rpc::NodeId, pb::StepRequest>& requests
     if (shard.start.row_order_id() == 0) continue;
     partitions.set_first_position(first_position);
     *partitions.mutable_page_end() = shard.start;
-    if (end_position == kPagePositionCount) continue;
-    for (const uint32_t region : shard.regions) {
-      pb::Partitions& incomplete = incomplete_partitions_[GetDestination(region, index)][index];
-      incomplete.set_shard(index);
-      incomplete.add_regions(region);
-      *incomplete.mutable_page_end() = shard.start;
-    }
   }
   sent_width_ += send.width();
   install_.emplace();
@@ -195,10 +214,7 @@ double PartitionTransfer::RecordStep(const std::map<rpc::NodeId, pb::StepReply>&
     }
     for (const pb::PageReport::Delivery& delivery : page.deliveries())
       delivered_row_count_ += delivery.row_count();
-    for (const uint32_t shard : page.completed_shards()) {
-      shards_.erase(shard);
-      install_->add_completed_shards(shard);
-    }
+    for (const uint32_t shard : page.completed_shards()) CompleteShard(shard);
     std::ranges::copy(page.partition_digests(), std::back_inserter(partition_digests_));
     engine::RowDigest::DecodeDigest(page.hot_item_digest()).AddToMessage(hot_item_digest_);
   }

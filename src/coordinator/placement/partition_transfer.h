@@ -65,6 +65,10 @@ class PartitionTransfer {
   static bool AddReachedRegions(ShardTransfer& shard);
   uint32_t ChooseRunRowCount() const;
   rpc::NodeId GetDestination(uint32_t region, uint32_t shard) const;
+  // Adds the partitions that the last page has completed or continued to the request of their destination. A
+  // list of all shards in each request would take the coordinator memory for shards times nodes.
+  void AddInstalledPartitions(std::map<rpc::NodeId, pb::StepRequest>& requests);
+  void CompleteShard(uint32_t index);
   // Adds the next page to `requests`, and prepares its installation.
   void AddPage(std::map<rpc::NodeId, pb::StepRequest>& requests);
   // Forgets the loads of the earlier pages, which had fewer partitions than the next one.
@@ -79,9 +83,10 @@ class PartitionTransfer {
   double worst_row_count_ = 0;
   std::optional<pb::StepRequest::TransferPartitions::Install>
       install_;  // This is for the page that was sent last.
-  std::map<rpc::NodeId, PartitionsByShard> incomplete_partitions_;  // Of that page, by destination.
-  std::vector<pb::PartitionDigest> partition_digests_;              // Of the shards that this page completes.
-  pb::RowDigest hot_item_digest_;                                   // Of all completed shards.
+  // The shards that this page completes, by the destinations of their partitions.
+  std::map<rpc::NodeId, std::vector<uint32_t>> completed_shards_;
+  std::vector<pb::PartitionDigest> partition_digests_;  // Of those shards.
+  pb::RowDigest hot_item_digest_;                       // Of all completed shards.
   uint32_t page_count_ = 0;
   uint64_t delivered_row_count_ = 0;
   // These two fields are sums over the pages since RestartLoadSample.

@@ -108,6 +108,16 @@ TEST(PartitionTransferTest, PagesReachButKeepTheLimitWhateverTheDistribution) {
   }
 }
 
+TEST(PartitionTransferTest, OnlyTheDestinationsGetTheCompletedShards) {
+  Nodes nodes;
+  PartitionTransfer transfer = nodes.CreateTransfer({1});
+  nodes.RunAllSteps(transfer);
+  for (const auto& [node, request] : transfer.CreateStep(/*sends_page=*/false)) {
+    EXPECT_EQ(request.transfer_partitions().install().completed_shards_size(), node == 1 ? kShardCount : 0);
+    EXPECT_EQ(request.transfer_partitions().install().upcoming_ratio(), 0);
+  }
+}
+
 TEST(PartitionTransferTest, FurtherRegionsCatchUpWithoutRepeatingARowOrExceedingTheLimit) {
   // The region that has the most rows waits for the others.
   Nodes nodes{[](uint32_t row) { return std::min(row % 64, 2U); }};

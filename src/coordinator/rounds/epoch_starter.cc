@@ -367,13 +367,13 @@ Task<> EpochStarter::StartEpoch() {
   phases_.SetWaitingFor("shards to load");
   pb::StepRequest request;
   *request.mutable_configure() = CreateConfiguration(*topology);
-  const StepResult configuration = co_await steps_.RunStep(std::move(request));
+  StepResult configuration = co_await steps_.RunStep(std::move(request));
   are_shards_loaded_ = true;
   loaded_topology_ = topology;
   eviction_costs_.RecordConfiguration(configuration);
   aborted_round_size_ = MergeAbortedRoundSizes(configuration);
   phases_.SetPhase(is_planned ? Phase::kReplan : Phase::kRebuild, "partitions to be built");
-  co_await mover_.StartEpoch(configuration);
+  co_await mover_.StartEpoch(std::move(configuration));
   if (!has_new_drain_ && !topology->HasMovingShards() && !topology->GetPlacement().has_next_plan())
     settled_topology_ = topology;
 }

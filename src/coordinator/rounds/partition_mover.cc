@@ -45,7 +45,7 @@ void PartitionMover::LogTransfer(std::string_view verb, const PartitionTransfer&
                transfer.GetPageCount(), (term_.GetTime() - start_time) / 1ms);
 }
 
-Task<> PartitionMover::StartEpoch(const StepResult& configuration) {
+Task<> PartitionMover::StartEpoch(StepResult configuration) {
   const std::shared_ptr<const rpc::Topology> topology = state_.topology;
   move_.reset();
   row_order_ids_.clear();
@@ -64,6 +64,8 @@ Task<> PartitionMover::StartEpoch(const StepResult& configuration) {
       incoming[partitions.shard()].MergeFrom(partitions);
     if (reply.is_missing_hot_items()) options.hot_item_destinations.push_back(node);
   }
+  auto stale_nodes = ListStaleNodes(configuration);
+  configuration.replies.clear();  // They have one message per missing partition.
 
   const bool needs_rebuild = !missing.empty() || !options.hot_item_destinations.empty();
   if (needs_rebuild) {
@@ -79,7 +81,7 @@ Task<> PartitionMover::StartEpoch(const StepResult& configuration) {
   move_.emplace(topology, std::move(incoming), CreateOptions(/*is_move=*/true));
   if (move_->IsResumed()) CountProbe(needs_rebuild ? "rebuild_during_move" : "move_resumed");
   move_epoch_ = topology->GetEpoch();
-  stale_nodes_ = ListStaleNodes(configuration);
+  stale_nodes_ = std::move(stale_nodes);
 }
 
 // With one page between two rounds, a move under load would last as long as a round per page.

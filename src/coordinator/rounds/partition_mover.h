@@ -15,7 +15,7 @@ class PartitionMover {
       : term_(term), state_(state), phases_(phases), steps_(steps) {}
 
   // Builds the partitions that their owners lack according to the epoch's `configuration`.
-  Task<> StartEpoch(const StepResult& configuration);
+  Task<> StartEpoch(StepResult configuration);
 
   // Returns whether the members of the current epoch hold all partitions of the moving shards.
   bool IsMoveComplete() const { return IsMoveCurrent() && !move_->HasUnsentPages(); }

@@ -26,6 +26,7 @@ Task<StepResult> StepCaller::RunStep(std::map<rpc::NodeId, pb::StepRequest> requ
     AddHeader(request);
     nodes_by_request[request.SerializeAsString()].push_back(node);
   }
+  requests.clear();  // A parameter lives until the caller has awaited the step.
   std::vector<Batch> batches;
   batches.reserve(nodes_by_request.size());
   for (auto& [request, nodes] : nodes_by_request) batches.push_back({ShareBytes(request), std::move(nodes)});
