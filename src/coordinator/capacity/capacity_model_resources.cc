@@ -50,9 +50,11 @@ void CapacityModel::RecordOverheads(Duration now) {
 }
 
 void CapacityModel::UpdateSparedCoordinator(Duration now) {
-  // Each change moves a share of the rows. These two keep that rare.
+  // Each change moves a share of the rows. These keep that rare, unless the cluster needs the room.
   constexpr double kMinGainFraction = 0.05;
-  constexpr Duration kMinSpareDuration = 10min;
+  constexpr Duration kMinSpareDuration = 2 * kReportDelay;
+  constexpr Duration kDefaultSpareDuration = 10min;
+  constexpr double kNearlyFullFraction = 0.8;
   const rpc::NodeId node = state_.topology->FindNode(state_.head.coordinator_name());
   if (!CanSpareCoordinator(state_.topology->GetPlacement(), node)) {
     spared_coordinator_ = rpc::kNoNode;
@@ -64,14 +66,19 @@ void CapacityModel::UpdateSparedCoordinator(Duration now) {
                 : overheads_.GetOverhead(member.name()).byte_count() <=
                       kOverheadFraction * member.memory_limit_bytes())
     return;
-  const Resources with_share = SumResources("", {}, rpc::kNoNode);
+  const bool is_early = is_spared && now - spare_start_time_ < kDefaultSpareDuration;
   const Resources without_share = SumResources("", {}, node);
+  if (is_early && GetMemoryDemand(without_share, Backlog()).needed_bytes <
+                      kNearlyFullFraction * without_share.usable_memory_bytes)
+    return;
+  const Resources with_share = SumResources("", {}, rpc::kNoNode);
   const double gain_bytes = (without_share.usable_memory_bytes - without_share.unusable_memory_bytes) -
                             (with_share.usable_memory_bytes - with_share.unusable_memory_bytes);
+  double min_gain_bytes = 0;
+  if (is_early) min_gain_bytes = -ComputeRowMemoryLimit(member.memory_limit_bytes()) / 2;
   // A previous coordinator may have admitted rows that fit only without the share.
-  const double min_gain_bytes = is_spared || GetMemoryDemand(with_share, Backlog()).IsShort()
-                                    ? 0
-                                    : kMinGainFraction * without_share.usable_memory_bytes;
+  if (!is_spared && !GetMemoryDemand(with_share, Backlog()).IsShort())
+    min_gain_bytes = kMinGainFraction * without_share.usable_memory_bytes;
   spared_coordinator_ = gain_bytes > min_gain_bytes ? node : rpc::kNoNode;
   if (!is_spared) spare_start_time_ = now;
 }

@@ -374,6 +374,16 @@ TEST_F(FullSparedClusterTest, SuccessorIsSparedIfTheRowsFitOnlyThen) {
   ExpectSameCapacity(1);
 }
 
+TEST_F(FullSparedClusterTest, CoordinatorGetsItsShareBackEarlyOnlyIfThatAddsMuchRoom) {
+  FillCluster(9, 9);
+  const auto report_state = [&](Duration time, uint64_t state_bytes) {
+    nodes_[0].set_required_memory_bytes(kProcessBytes + state_bytes);
+    return RecordAndDescribe(time).memory_capacity_used();
+  };
+  EXPECT_NEAR(report_state(30s, 165 * kMegabyte), 0.99, 1e-4);
+  EXPECT_NEAR(report_state(1min, 0), 0.99 * 7 / 8, 1e-4);
+}
+
 TEST_F(FullSparedClusterTest, DrainOfTheCoordinatorCostsAHolder) {
   FillCluster(9, 9);
   for (const std::string_view name : {"node-0", "node-1"})
@@ -605,6 +615,17 @@ TEST_F(CapacityTest, ManyShardsOnSmallNodesLimitTheRegions) {
     RecordAndDescribe();
     EXPECT_EQ(capacity_.ComputeMaxRegionCount(), region_count);
   }
+}
+
+// Known issue: the bound of an item's fan-out takes precedence over the coordinator's memory.
+TEST_F(CapacityTest, FewestRegionsOfManyShardsExceedTheMemoryOfTheCoordinator) {
+  constexpr double kMeasuredPartitionBytes = 250;
+  config_.shard_count = 32'768;
+  CreateCluster(128, 100 * kMegabyte, 200 * kMegabyte);
+  RecordAndDescribe();
+  const double partition_bytes =
+      kMeasuredPartitionBytes * config_.shard_count * capacity_.ComputeMaxRegionCount();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(kProcessBytes + partition_bytes, 100 * kMegabyte), "partition_bytes");
 }
 
 TEST_F(CapacityTest, BallsOfUsersThatAwaitTheirSearchCountWithTheirFilters) {
