@@ -9,3 +9,4 @@
 **Test.** `CapacityTest.BallsOfUsersThatAwaitTheirSearchCountWithTheirFilters`.
 
 **Cost.** Such a load is refused at the size that its join can hold, and a full one gets one region. The join still raises the gauge from 0.98 to 1.06, by overhead that is measured only afterwards.
+`tests/known_issues/test_ball_filters.py` shows that.

@@ -619,7 +619,7 @@ TEST_F(CapacityTest, ManyShardsOnSmallNodesLimitTheRegions) {
 
 // Known issue: the bound of an item's fan-out takes precedence over the coordinator's memory.
 TEST_F(CapacityTest, FewestRegionsOfManyShardsExceedTheMemoryOfTheCoordinator) {
-  constexpr double kMeasuredPartitionBytes = 250;
+  constexpr double kMeasuredPartitionBytes = 250;  // It includes the state of the shards.
   config_.shard_count = 32'768;
   CreateCluster(128, 100 * kMegabyte, 200 * kMegabyte);
   RecordAndDescribe();
