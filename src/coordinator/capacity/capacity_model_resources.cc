@@ -50,9 +50,11 @@ void CapacityModel::RecordOverheads(Duration now) {
 }
 
 void CapacityModel::UpdateSparedCoordinator(Duration now) {
-  // Each change moves a share of the rows. These two keep that rare.
+  // Each change moves a share of the rows. These keep that rare, unless the cluster needs the room.
   constexpr double kMinGainFraction = 0.05;
-  constexpr Duration kMinSpareDuration = 10min;
+  constexpr Duration kMinSpareDuration = 2 * kReportDelay;
+  constexpr Duration kDefaultSpareDuration = 10min;
+  constexpr double kNearlyFullFraction = 0.8;
   const rpc::NodeId node = state_.topology->FindNode(state_.head.coordinator_name());
   if (!CanSpareCoordinator(state_.topology->GetPlacement(), node)) {
     spared_coordinator_ = rpc::kNoNode;
@@ -64,11 +66,19 @@ void CapacityModel::UpdateSparedCoordinator(Duration now) {
                 : overheads_.GetOverhead(member.name()).byte_count() <=
                       kOverheadFraction * member.memory_limit_bytes())
     return;
-  const Resources with_share = SumResources("", {}, rpc::kNoNode);
+  const bool is_early = is_spared && now - spare_start_time_ < kDefaultSpareDuration;
   const Resources without_share = SumResources("", {}, node);
+  if (is_early && GetMemoryDemand(without_share, Backlog()).needed_bytes <
+                      kNearlyFullFraction * without_share.usable_memory_bytes)
+    return;
+  const Resources with_share = SumResources("", {}, rpc::kNoNode);
   const double gain_bytes = (without_share.usable_memory_bytes - without_share.unusable_memory_bytes) -
                             (with_share.usable_memory_bytes - with_share.unusable_memory_bytes);
-  const double min_gain_bytes = is_spared ? 0 : kMinGainFraction * without_share.usable_memory_bytes;
+  double min_gain_bytes = 0;
+  if (is_early) min_gain_bytes = -ComputeRowMemoryLimit(member.memory_limit_bytes()) / 2;
+  // A previous coordinator may have admitted rows that fit only without the share.
+  if (!is_spared && !GetMemoryDemand(with_share, Backlog()).IsShort())
+    min_gain_bytes = kMinGainFraction * without_share.usable_memory_bytes;
   spared_coordinator_ = gain_bytes > min_gain_bytes ? node : rpc::kNoNode;
   if (!is_spared) spare_start_time_ = now;
 }
@@ -109,7 +119,6 @@ Resources CapacityModel::SumResources(std::string_view drained_name, const Usage
   std::vector<const pb::NodeStatus*> nodes;
   std::vector<Holder> holders;
   std::vector<Holder> empty_nodes;
-  bool has_spared_node = false;
   DiskSizes member_limits;
   DiskSizes limits;
   DiskSizes free_sizes;
@@ -132,7 +141,6 @@ Resources CapacityModel::SumResources(std::string_view drained_name, const Usage
     // Only `spared_node` decides about a coordinator that is marked for its state.
     const bool is_empty =
         node == spared_node || (topology.GetMember(node).lacks_memory() && node != spared_coordinator_);
-    has_spared_node |= node == spared_node;
     (is_empty ? empty_nodes : holders)
         .push_back(
             {&report, std::max(0.0, overhead_bytes - kOverheadFraction * report.memory_limit_bytes())});
@@ -149,6 +157,8 @@ Resources CapacityModel::SumResources(std::string_view drained_name, const Usage
   resources.survives_domain_loss = member_count - surviving_member_count > 1;
   const double survivor_count = std::min(nodes.size(), surviving_member_count);
 
+  // If the spared node itself leaves, its successor gives up a share.
+  const bool has_spared_node = spared_node != rpc::kNoNode;
   SetMemoryLimits(holders.empty() ? empty_nodes : holders,
                   std::max<double>(1, std::min(nodes.size(), surviving_member_count - has_spared_node)),
                   resources);
