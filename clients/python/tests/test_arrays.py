@@ -9,6 +9,7 @@ import pytest
 
 from snapknn import NEVER, InvalidError
 from snapknn.ids import IdFormat
+from snapknn.labels import convert_filters, convert_labels
 from snapknn.times import convert_expire_times
 from snapknn.writes import SectionFactory
 
@@ -153,3 +154,21 @@ def test_masked_value_is_refused_at_any_depth(ids, vectors, expire_times):
 
 def test_rows_with_empty_masks_give_the_clean_blob():
     assert build_blobs([1, 2, 3], list(np.ma.masked_invalid(CLEAN)))[1] == CLEAN.tobytes()
+
+
+def test_masked_filters_and_labels_are_refused():
+    ids = np.arange(1)
+    with pytest.raises(InvalidError, match="masked"):
+        convert_filters(np.ma.array([{"none_of": ["blocked"]}], mask=[True]), ids, "filters")
+    with pytest.raises(InvalidError, match="masked"):
+        convert_labels(np.ma.array([{"blocked"}], mask=[True]), ids, "labels")
+    column = convert_labels(np.ma.array([{"blocked"}], mask=[False]), ids, "labels")
+    assert column.rows == [b'["blocked"]']
+
+
+@pytest.mark.parametrize("unit", ["Y", "M", "W", "D"])
+def test_numpy_dates_are_refused(unit):
+    date = np.datetime64("2090-01-01", unit)
+    for values in (date, np.array([date]), [date, None]):
+        with pytest.raises(InvalidError, match="only dates"):
+            convert_expire_times(values, "expire_times", np.size(values))

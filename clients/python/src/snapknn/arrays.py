@@ -86,7 +86,7 @@ def check_present(objects: NDArray[Any], name: str) -> None:
 
 
 def check_scalar_present(value: object, name: str) -> None:
-    _check_unmasked(value, name)
+    check_unmasked(value, name)
     if is_missing(value):
         raise InvalidError(f"{name} is missing")
 
@@ -111,7 +111,7 @@ def convert_integer(value: Any, name: str, minimum: int, maximum: int) -> int:
 
 def _unwrap_values(values: Any, name: str) -> Any:
     """Returns what np.asarray converts without replacing a null. Refuses masked values at any depth."""
-    _check_unmasked(values, name)
+    check_unmasked(values, name)
     # NumPy reads a pyarrow string, and any other buffer of bytes, as one integer per byte.
     if hasattr(type(values), "as_py"):
         return values.as_py()
@@ -140,7 +140,7 @@ def _is_plain_type(value_type: type) -> bool:
     return value_type is np.ndarray or issubclass(value_type, int | float | str | np.generic)
 
 
-def _check_unmasked(value: Any, name: str) -> None:
+def check_unmasked(value: Any, name: str) -> None:
     is_masked_array = isinstance(value, MaskedArray) and value.mask.any()
     if is_masked_array or (hasattr(type(value), "get_mask") and not value.get_mask().all()):
         raise InvalidError(f"{name} has masked values")

@@ -94,6 +94,7 @@ def _list_elements(values: Any, name: str, expected: str) -> Any:
         values = values.as_py()
     if isinstance(values, str | bytes | Mapping) or not np.iterable(values):
         raise InvalidError(f"{name} is {values!r:.60}; expected {expected}")
+    arrays.check_unmasked(values, name)  # `tolist` would turn a masked value into None.
     for method in ("to_pylist", "to_list", "tolist"):
         if hasattr(values, method):
             return getattr(values, method)()

@@ -32,6 +32,7 @@ def convert_time(value: object, name: str) -> int:
             raise InvalidError(f"{name} is {value}, which has no time zone; pass an aware datetime")
         value = (value - _EPOCH) // timedelta(milliseconds=1)
     elif isinstance(value, np.datetime64):
+        _check_time_of_day(value.dtype, name)
         value = value.astype("M8[ms]").astype(np.int64)
     elif not hasattr(value, "__index__"):
         raise InvalidError(f"{name} is {value!r}; expected integer Unix milliseconds or a datetime")
@@ -57,6 +58,8 @@ def convert_expire_times(values: TimeValues, name: str, row_count: int, *, has_w
             if isinstance(value, np.datetime64):  # A sparse column of pandas has no zone.
                 value = value.astype("M8[ms]").item()
             convert_time(value, f"{name}[{row}]")
+        if not is_never.all():
+            _check_time_of_day(array.dtype, name)
         array = array.astype("M8[ms]").astype(np.int64)
     else:
         if array.dtype == object:
@@ -107,6 +110,13 @@ def check_unit(expire_times: Times, name: str, is_on_unix_time: Callable[[], boo
         raise InvalidError(
             f"{name}[{row}] is {expire_times[row]}, which is in another unit or a duration; "
             "expected Unix milliseconds"
+        )
+
+
+def _check_time_of_day(dtype: np.dtype[Any], name: str) -> None:
+    if np.datetime_data(dtype)[0] in ("Y", "M", "W", "D"):
+        raise InvalidError(
+            f"{name} has dtype {dtype}, which has only dates; convert it to datetime64[ms] for midnight UTC"
         )
 
 
