@@ -338,6 +338,13 @@ def erase_invalid_messages(path: Path, source_name: str, tombstones: list[Event]
         database.executemany(
             f"DELETE FROM invalid_messages WHERE key = :key AND fingerprint IN ({query})", parameters
         )
+        database.commit()
+        # secure_delete misses the copies of a row that splits and merges of pages have left behind.
+        # user_version is the count that the last VACUUM has covered, so an interrupted one is repeated.
+        (erased_count,) = database.execute("SELECT count(*) FROM erased_messages").fetchone()
+        if database.execute("PRAGMA user_version").fetchone() != (erased_count,):
+            database.execute("VACUUM")
+            database.execute(f"PRAGMA user_version = {erased_count}")
 
 
 def write_events(client: snapknn.Client, events: list[Event], source: snapknn.Source) -> None:
@@ -419,6 +426,10 @@ class PartitionWriter:
         fingerprint = compute_fingerprint(first_message)
         # An earlier version of this program, or store_start_offsets, has stored such an offset.
         if offset > 0 and self.client.get_offset(self.fingerprint_source_name) == 0:
+            start_offset = self.client.get_offset(get_auxiliary_name("origin", self.source_name))
+            if first_message.offset() < start_offset:
+                evidence = f"the partition starts at offset {first_message.offset()}, before {start_offset}"
+                raise self.create_log_error(offset, evidence)
             _, end_offset = wait_for_offsets(consumer, first_message.topic(), first_message.partition())
             if end_offset < offset:
                 raise self.create_log_error(offset, f"the partition ends at offset {end_offset}")
@@ -620,12 +631,25 @@ def verify_topic_id(client: snapknn.Client, brokers: list[str], topic: str, sour
         time.sleep(1)
 
 
-def store_start_offsets(client: snapknn.Client, consumer: Consumer, topic: str, source_prefix: str) -> None:
-    """Starts a new prefix at the oldest messages. Afterwards, even a stored offset 0 must be in the log."""
+def store_start_offsets(
+    client: snapknn.Client, consumer: Consumer, brokers: list[str], topic: str, source_prefix: str
+) -> None:
+    """Starts a new prefix at the oldest messages. Afterwards, even a stored offset 0 must be in the log.
+
+    What identifies the log is stored before the offsets: the topic's ID, and the offset at which each
+    partition starts, which never decreases. PartitionWriter verifies older offsets before they get an ID.
+    """
     marker_name = get_auxiliary_name("start", source_prefix)
     if client.get_offset(marker_name) == 0:
-        for partition in wait_for_partitions(consumer, topic, []):
+        partitions = wait_for_partitions(consumer, topic, [])
+        if not any(client.get_offset(f"{source_prefix}/{partition}") for partition in partitions):
+            topic_id = verify_topic_id(client, brokers, topic, source_prefix)
+            initialize_source(client, get_auxiliary_name("topic", source_prefix), topic_id)
+        for partition in partitions:
             start_offset, _ = wait_for_offsets(consumer, topic, partition)
+            initialize_source(
+                client, get_auxiliary_name("origin", f"{source_prefix}/{partition}"), start_offset
+            )
             initialize_source(client, f"{source_prefix}/{partition}", start_offset)
         initialize_source(client, marker_name, 1)
 
@@ -718,6 +742,8 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
             for partition in end_offsets.keys() - writers.keys() - batches.keys():
                 source_name = f"{source_prefix}/{partition}"
                 skip_empty_partition(client, consumer, topic, partition, source_name, end_offsets[partition])
+            if end_offsets and not (pending_partitions or writers or batches):  # The whole topic is empty.
+                initialize_source(client, get_auxiliary_name("topic", source_prefix), topic_id)
             for position in consumer.position([TopicPartition(topic, partition) for partition in writers]):
                 writer = writers[position.partition]
                 if messages := batches.pop(position.partition, []):
@@ -741,7 +767,7 @@ def consume_topic(client: snapknn.Client, arguments: argparse.Namespace) -> None
                 # A slow verification must not use up the time for ingestion.
                 refresh_time = time.monotonic() + arguments.refresh_interval
 
-    store_start_offsets(client, consumer, topic, source_prefix)
+    store_start_offsets(client, consumer, brokers, topic, source_prefix)
     while True:
         try:
             has_timed_out = consume_until_verification(verify_topic_id(client, brokers, topic, source_prefix))

@@ -3,8 +3,10 @@
 import contextlib
 import itertools
 import json
+import logging
 import os
 import random
+import re
 import runpy
 import socket
 import sqlite3
@@ -326,6 +328,33 @@ def test_tombstone_erases_the_earlier_invalid_messages_of_other_sources(feed, pa
     assert feed.read_invalid_messages() == [(1, b"user:7", b"later")]
 
 
+def test_erased_messages_leave_no_copy_in_any_page(tmp_path):
+    """The rows fill enough pages for SQLite to split and merge them."""
+    example, generator, path = runpy.run_path(str(COMMAND[1])), random.Random(0), tmp_path / "invalid.sqlite"
+    user_ids = generator.sample(range(10**6, 10**7), 20_000)
+
+    def create_message(offset, user_id):
+        key, value = b"user:%d" % user_id, b"x" * generator.randrange(200)
+        return types.SimpleNamespace(
+            offset=lambda: offset, timestamp=lambda: (1, 1000), key=lambda: key, value=lambda: value
+        )
+
+    failures = [(create_message(offset, user_id), "invalid") for offset, user_id in enumerate(user_ids)]
+    logging.disable()
+    try:
+        example["store_invalid_messages"](path, "events/0", failures)
+    finally:
+        logging.disable(logging.NOTSET)
+    deleted_ids = generator.sample(user_ids, 18_000)
+    tombstones = [
+        example["Event"]("user", user_id, None, len(user_ids), tombstone_key=b"user:%d" % user_id)
+        for user_id in deleted_ids
+    ]
+    example["erase_invalid_messages"](path, "events/0", tombstones)
+    stored_ids = set(map(int, re.findall(rb"user:(\d{7})", path.read_bytes())))
+    assert stored_ids == set(user_ids) - set(deleted_ids)
+
+
 def test_invalid_message_is_not_skipped_until_it_is_stored(feed):
     topic = Topic()
     topic.produce_messages([(b"5", None)])
@@ -438,6 +467,36 @@ def test_topic_id_reveals_a_replay_that_differs_in_one_message(feed):
     feed.consume_until(old_topic, 3)
     new_topic.produce_items([1, 9, 3], timestamp=1000)
     assert "another topic ID" in feed.consume_until_error(new_topic)
+
+
+@pytest.mark.parametrize("has_topic_ids", [False, True])
+def test_topic_that_was_recreated_before_its_first_applied_message_is_refused(
+    feed, monkeypatch, has_topic_ids
+):
+    """The mock broker always retains a message, so the consumer exits after the start offsets."""
+    old_topic, new_topic = Topic(), Topic()
+    old_topic.exceed_retention()
+    if has_topic_ids:
+        if not HAS_TOPIC_IDS:
+            pytest.skip("needs the mock broker of librdkafka 2.4")
+        new_topic.exceed_retention()  # Both logs start at the same offset.
+    else:
+        monkeypatch.setattr(socket, "create_connection", refuse_connection)
+
+    class ExitingConsumer(confluent_kafka.Consumer):
+        def assign(self, _partitions):
+            raise SystemExit(0)
+
+    assert feed.consume_in_process(old_topic, ExitingConsumer, monkeypatch) == 0
+    assert feed.client.get_offset("events/0") > 0
+    new_topic.produce_items(range(10))
+    error = feed.consume_until_error(new_topic)
+    assert ("another topic ID" if has_topic_ids else "the partition starts at offset 0") in error
+    assert feed.list_items() == []
+
+
+def refuse_connection(*_):
+    raise ConnectionRefusedError
 
 
 def test_retention_before_a_partitions_first_applied_message_is_reported(feed):
