@@ -85,21 +85,24 @@ std::optional<std::string> FindForeignHistory(const ClusterView& waiting) {
         "cluster or was rolled back: start each member with its newest directory or an empty one",
         state.address(), source.address());
   }
-  if (!waiting.IsMajority(joined_count) && !source_file.address().empty() &&
-      source_file.address() != source.address()) {
-    return fmt::format(
-        "the data directory of {} was written by member {}, and most others are empty, so it may belong to "
-        "another cluster: empty it, or copy it to a majority of the members to keep its data",
-        source.address(), source_file.address());
-  }
-  // Another cluster may have had the same addresses, so only the nodes know whose directory it is.
-  const uint64_t head_cluster_id = source.disk().head_cluster_id();
-  if (!waiting.IsMajority(joined_count) && head_cluster_id != 0 &&
-      std::ranges::count(waiting.states, head_cluster_id, &MemberState::confirmed_head_cluster_id) == 0) {
+  if (waiting.IsMajority(joined_count)) return std::nullopt;
+  // Another cluster may have had the same addresses, and a member of this one may have a new address. So only
+  // the nodes know whose directory it is.
+  if (const uint64_t head_cluster_id = source.disk().head_cluster_id(); head_cluster_id != 0) {
+    if (std::ranges::count(waiting.states, head_cluster_id, &MemberState::confirmed_head_cluster_id) > 0)
+      return std::nullopt;
     return fmt::format(
         "most data directories are empty, and that of {} may belong to another cluster, because no node with "
-        "the file cluster-{:016x} has called it: start such a node to keep its data, or empty the directory",
+        "the file cluster-{:016x} has called it: start such a node to keep its data. It may be the only "
+        "copy, so move it away only if it is another cluster's",
         source.address(), head_cluster_id);
+  }
+  if (!source_file.address().empty() && source_file.address() != source.address()) {
+    return fmt::format(
+        "the data directory of {} was written by member {}, and most others are empty, so it may belong to "
+        "another cluster: copy it to a majority of the members to keep its data. It may be the only copy, so "
+        "move it away only if it is another cluster's",
+        source.address(), source_file.address());
   }
   return std::nullopt;
 }

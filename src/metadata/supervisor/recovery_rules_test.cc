@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 namespace snapknn::metadata::recovery_rules_test {
 namespace {
 
@@ -167,6 +169,22 @@ TEST(RecoveryRulesTest, OnlyAMajorityVerifiesOrRefutesAReplica) {
   EXPECT_EQ(ClassifyReplica(split, 3, true), ReplicaVerdict::kUnresolved);
   EXPECT_EQ(ClassifyReplica({.differing_peers = {serving, starting}}, 3, false), ReplicaVerdict::kUnresolved);
   EXPECT_EQ(ClassifyReplica({.differing_peers = {serving, serving}}, 3, false), ReplicaVerdict::kDiverged);
+}
+
+TEST(RecoveryRulesTest, NodeConfirmsTheOnlyDirectoryOfAMemberWithANewAddress) {
+  ClusterView view = CreateView(3);
+  for (MemberState& state : view.states | std::views::drop(1)) {
+    state.clear_cluster_id();
+    state.clear_disk();
+  }
+  DiskSummary& disk = *view.states[0].mutable_disk();
+  disk.mutable_position()->set_term(2);
+  disk.mutable_replica_file()->set_address("127.0.0.1:1");
+  EXPECT_THAT(FindRecoveryWaitReason(view), Optional(HasSubstr("may be the only copy")));
+  disk.set_head_cluster_id(9);
+  EXPECT_THAT(FindRecoveryWaitReason(view), Optional(HasSubstr("may be the only copy")));
+  view.states[0].set_confirmed_head_cluster_id(9);
+  EXPECT_EQ(FindRecoveryWaitReason(view), std::nullopt);
 }
 
 TEST(RecoveryRulesTest, CopiesOfADatabaseDoNotOutvoteAnotherOne) {
