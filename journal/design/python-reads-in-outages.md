@@ -40,3 +40,18 @@ A survey of hundreds of nodes was not measured. Its interval grows by 10 ms per 
 ## Cost
 
 Reads pause once at the start of an outage. A client that hears nothing from most nodes now fails, even if those machines are really off. For one survey interval after an outage, a node that is cut off can still answer from the outage's snapshot.
+
+## Counting all members
+
+The first survey [took some partitions for outages](../fixes/clients/python-partition-counted-as-outage.md). It had three wrong guesses: that the routing table has all members, that only a stopped
+node refuses connections, and that a node which reads users of all shards reaches most nodes.
+
+| Option | Result |
+|---|---|
+| Take the member count from `KNN.STATUS` | It needs a coordinator, so the count would date from before the failure. An idle client misses added nodes. Not built |
+| Add the count to the routing table | A client without routing still knows only one node. Not built |
+| A node asks the other members, and returns their count and reports (chosen) | It needs one gated method. The options above rejected it for that reason, which was a mistake |
+
+Cost: each survey that finds no current node adds one request, and one call per live member. A silent member delays it by 500 ms. The client asks up to three nodes until one proves the outage.
+Reads now fail if most nodes are stopped, where they used to continue, because a client cannot tell that from a firewall. Before the finalization of version 9, a client without routing
+continues only in a cluster of one or two nodes. With nodes of release 0.7, a client needs all live nodes to answer.

@@ -8,6 +8,7 @@
 #include "node/election.h"
 #include "node/evacuation.h"
 #include "node/lookup/lookup_service.h"
+#include "node/lookup/member_surveyor.h"
 #include "node/lookup/redirect.h"
 #include "node/metadata_monitor.h"
 #include "node/readiness_checker.h"
@@ -234,6 +235,8 @@ class ClusterNode : public Node {
     return engine_.GetTopology() ? std::optional(engine_.GetTopology()->GetShardMap().GetHash())
                                  : std::nullopt;
   }
+
+  Task<MemberSurvey> SurveyMembers() override { return member_surveyor_.SurveyMembers(); }
 
   bool IsCutOff() const override { return lookups_.IsCutOff(); }
 
@@ -467,6 +470,7 @@ class ClusterNode : public Node {
                        row_cache_, options_.config,        options_.tuning};
   LookupService lookups_{runtime_, options_.config, engine_, link_, environment_.metadata, fetcher_};
   LookupHistogram lookup_histogram_;
+  MemberSurveyor member_surveyor_{runtime_, rpc_, engine_, link_};
   ReadinessChecker readiness_{runtime_, link_, lookups_};
   MetadataMonitor metadata_monitor_{runtime_, environment_.metadata};
   SearchExecutor search_executor_{{runtime_, std::bind_front(&engine::Engine::SearchItems, &engine_),

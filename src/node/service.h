@@ -97,6 +97,18 @@ struct Readiness {
   bool is_fenced = false;  // The read setting is not ON. The fields above disregard that.
 };
 
+struct MemberSurvey {
+  struct Member {
+    std::string endpoint;
+    bool has_coordinator = false;
+    bool is_fenced = false;  // The newest read setting that it knows is not ON.
+    uint64_t snapshot = 0;   // The newest one that it knows.
+  };
+
+  uint64_t member_count = 0;    // With those that are down. It is the largest count that any answer has.
+  std::vector<Member> members;  // Those that have answered.
+};
+
 // Methods are called on the event loop and validate their requests. A callback runs exactly once, inside the
 // call or later. Errors have one of the public codes.
 class Service {
@@ -146,6 +158,8 @@ class Service {
   // Returns the status without the metadata members, whose probes load etcd and may take a second.
   virtual Task<pb::ClusterStatus> GetCoordinatorStatus() = 0;
   virtual pb::RoutingTable GetRoutingTable() const = 0;
+  // Needs neither a coordinator nor the metadata store.
+  virtual Task<MemberSurvey> SurveyMembers() = 0;
   // Returns nothing before the node has joined the cluster.
   virtual std::optional<ShardHash> GetShardHash() const = 0;
   // Returns whether default lookups are expected to fail, because the newest snapshot is unknown.

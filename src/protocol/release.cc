@@ -12,6 +12,7 @@ const Release& GetCurrentRelease() {
           "AdminRequest.StartLoad.known_run_count", "AdminRequest.StartLoad.keys", "AdminRequest.switch_step",
           "AdminRequest.forces_reads"})
       release.field_versions[std::string("snapknn.pb.") + field] = kClusterVersion9;
+    release.method_versions[130] = kClusterVersion9;  // kGetMemberReport
     return release;
   }();
   return release;

@@ -46,6 +46,7 @@ enum class Method : uint8_t {
   kObservePublication = 90,      // Publication -> Empty
   kWriteDeltaRun = 47,           // DeltaRunRequest -> RewrittenSegments
   kCheckRunning = 65,            // Empty -> Empty, or kTryAgain from a node that is stopping
+  kGetMemberReport = 130,        // Nothing -> packed values (node/lookup/member_surveyor.h)
 };
 
 }  // namespace snapknn::rpc

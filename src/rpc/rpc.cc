@@ -12,6 +12,7 @@ net::Channel GetChannel(Method method) {
       return net::Channel::kLookup;
     case Method::kHeartbeat:
     case Method::kPing:
+    case Method::kGetMemberReport:
     case Method::kRecordCommit:
     case Method::kObservePublication:
       return net::Channel::kHeartbeat;

@@ -47,6 +47,7 @@ class FakeService : public node::Service {
   Task<pb::ClusterStatus> GetCoordinatorStatus() override { return GetStatus(); }
   pb::RoutingTable GetRoutingTable() const override { return {}; }
   std::optional<ShardHash> GetShardHash() const override { return std::nullopt; }
+  Task<node::MemberSurvey> SurveyMembers() override { co_return node::MemberSurvey(); }
   bool IsCutOff() const override { return false; }
   std::string_view FindRedirect(const node::LookupRequest&) const override { return {}; }
   Task<pb::InspectReply> InspectId(pb::InspectRequest) override { co_return pb::InspectReply(); }

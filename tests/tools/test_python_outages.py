@@ -45,18 +45,29 @@ def test_reads_continue_without_metadata(loaded_cluster):
         assert client.search_items(user_id=0).item_ids.tolist() == [1]
 
 
+@pytest.mark.parametrize("use_routing", [True, False])
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
-def test_last_node_answers_only_if_the_others_are_known_to_be_stopped(loaded_cluster, signal_number):
-    """A client cannot tell paused nodes from ones that serve other clients beyond a partition."""
+def test_nodes_answer_only_while_they_are_half_of_the_members(loaded_cluster, signal_number, use_routing):
+    """Paused nodes, and those that refuse connections, may be serving other clients beyond a partition."""
     endpoints, nodes = loaded_cluster.endpoints, loaded_cluster.list_processes("node")
-    client = connect_reader(endpoints, retry_timeout=120 if signal_number == signal.SIGKILL else 3)
+    client = connect_reader(endpoints[0], use_routing=use_routing)
+    short_timeout_client = connect_reader(endpoints[0], use_routing=use_routing, retry_timeout=3)
     reply = loaded_cluster.connect().execute("KNN.NODES", "WITHHASH")
     user_id = snapknn.routing.parse_routing_table(reply, endpoints).find_owned_user_ids()[endpoints[0]]
-    for node in nodes[1:]:
+    for node in nodes[2:]:
         node.send_signal(signal_number)
     wait_for_refusal(loaded_cluster, 0)
-    if signal_number == signal.SIGKILL:
-        assert client.get_neighbors(user_id).item_ids.tolist() == [1]
-    else:
-        with pytest.raises(snapknn.UnavailableError):
-            client.get_neighbors(user_id)
+    assert client.get_neighbors(user_id).item_ids.tolist() == [1]
+    nodes[1].send_signal(signal_number)
+    with pytest.raises(snapknn.UnavailableError):
+        short_timeout_client.get_neighbors(user_id)
+    assert client.get_neighbors(user_id, snapshot=client.min_snapshot).item_ids.tolist() == [1]
+
+
+def test_survey_counts_the_members_that_are_down(loaded_cluster):
+    loaded_cluster.list_processes("node")[3].send_signal(signal.SIGKILL)
+    connection = loaded_cluster.connect()
+    wait_until(lambda: len(connection.execute("KNN.NODES")[1]) == 3, "the node is down")
+    member_count, reports = connection.execute("KNN.NODES", "SURVEY")
+    assert member_count == 4
+    assert loaded_cluster.endpoints[0].encode() in [report[0] for report in reports]

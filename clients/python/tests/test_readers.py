@@ -28,6 +28,9 @@ class ModelCluster(ScriptedNodes):
         self.destinations = []
         self.connected_nodes = set(range(node_count))
         self.silent_nodes = set()  # The client does not reach these.
+        self.down_nodes = set()  # The placement that the client reads has these members as down.
+        self.near_nodes = None  # These reach each other without a coordinator. By default, each is alone.
+        self.has_survey_command = True
         self.has_metadata = True
         self.refusal_event = threading.Event()  # While it is clear, nodes hold the lookups that they refuse.
         self.refusal_event.set()
@@ -49,6 +52,11 @@ class ModelCluster(ScriptedNodes):
         snapshot = self.snapshots[node_index]
         if node_index in self.silent_nodes:
             return DISCONNECT
+        if command == [b"KNN.NODES", b"SURVEY"] and self.has_survey_command:
+            return self._survey_members(node_index)
+        if command[0] == b"KNN.NODES" and self.down_nodes:
+            endpoints = [value for index, value in enumerate(self.endpoints) if index not in self.down_nodes]
+            return [1, endpoints, [[index % len(endpoints)] for index in range(len(self.endpoints))]]
         if command[0] == b"KNN.STATUS":
             nodes = [{"endpoint": endpoint} for endpoint in self.endpoints]
             status = {"dimension": self.dimension, "metric": "l2", "shard_count": 1, "nodes": nodes}
@@ -61,6 +69,21 @@ class ModelCluster(ScriptedNodes):
             return super()._answer_command(node_index, command)
         self.requests.append((node_index, command))
         return self._answer_read(node_index, command)
+
+    def _list_reached_nodes(self, node_index):
+        return self.connected_nodes if node_index in self.connected_nodes else self.near_nodes or {node_index}
+
+    def _survey_members(self, node_index):
+        reports = [
+            [
+                self.endpoints[index],
+                int(self.has_metadata and index in self.connected_nodes),
+                int(self.fences[index] is not None),
+                self.snapshots[index],
+            ]
+            for index in self._list_reached_nodes(node_index)
+        ]
+        return [len(self.endpoints), reports]
 
     def _answer_read(self, node_index, command):
         snapshot, is_connected = self.snapshots[node_index], node_index in self.connected_nodes
@@ -77,7 +100,7 @@ class ModelCluster(ScriptedNodes):
             return [snapshot, ["", ""], 0]
         user_ids = command[command.index(b"USERS") + 1 :]
         owners = {get_shard_index(int(user_id), len(self.endpoints)) for user_id in user_ids}
-        if not is_connected and owners != {node_index}:
+        if not is_connected and not self.near_nodes and owners != {node_index}:
             return Exception("TRYAGAIN no copy of the shard is reachable")
         return [snapshot, ["\1", ""], 0]
 
@@ -135,6 +158,49 @@ def test_client_that_reaches_only_a_node_that_is_cut_off_gets_no_answer(start_cl
     cluster.connected_nodes = cluster.silent_nodes = {1, 2, 3}
     cluster.publish_snapshot(6)
     assert_no_answer(client)
+
+
+@pytest.mark.parametrize("has_survey_command", [True, False])
+@pytest.mark.parametrize("case", ["returned_member", "refused_connections", "no_routing"])
+def test_minority_with_a_copy_of_every_shard_gives_no_answer(start_cluster, case, has_survey_command):
+    cluster = start_cluster(5)
+    cluster.has_survey_command = has_survey_command
+    cluster.down_nodes = {4} if case == "returned_member" else set()
+    client = connect_reader(cluster.endpoints[:2], use_routing=case != "no_routing", retry_timeout=0)
+    cluster.near_nodes = {0, 1}
+    cluster.connected_nodes = cluster.silent_nodes = {2, 3, 4}
+    cluster.publish_snapshot(6)
+    if case == "refused_connections":
+        for server in cluster.servers[2:]:
+            server.shutdown()
+            server.server_close()
+    assert_no_answer(client)
+
+
+def test_member_with_a_coordinator_disproves_an_outage(start_cluster):
+    """The client's only node reaches every member except the coordinator."""
+    cluster = start_cluster(5)
+    client = connect_reader(cluster.endpoints[0], use_routing=False, retry_timeout=0)
+    cluster.near_nodes, cluster.connected_nodes = {0, 1, 2, 3}, {1, 2, 3, 4}
+    cluster.publish_snapshot(6)
+    assert_no_answer(client)
+
+
+def test_client_without_routing_learns_the_snapshots_and_fences_of_other_members(start_cluster):
+    cluster = start_cluster()
+    clients = [connect_reader(cluster.endpoints[0], use_routing=False, retry_timeout=0) for _ in range(2)]
+    cluster.has_metadata = False
+    cluster.snapshots[1] = 6
+    assert_no_answer(clients[0])
+    cluster.snapshots[1], cluster.fences[1] = 5, "TRYAGAIN the cluster's reads are OFF"
+    assert_no_answer(clients[1])
+
+
+def test_reads_continue_without_metadata_on_release_0_7(start_cluster):
+    cluster = start_cluster()
+    client = connect_reader(cluster.endpoints, retry_timeout=0)
+    cluster.has_metadata = cluster.has_survey_command = False
+    assert read_snapshots(client) == {5}
 
 
 @pytest.mark.parametrize("use_routing", [True, False])
@@ -223,6 +289,22 @@ def test_pickled_client_reads_from_the_cluster_of_its_bound(start_cluster):
     standby.cluster_ids = ["cccc"] * 4
     with pytest.raises(snapknn.WrongClusterError):
         pickle.loads(pickle.dumps(client))
+
+
+@pytest.mark.parametrize("is_rolled_back", [True, False])
+def test_pickled_client_loads_without_its_standby(start_cluster, is_rolled_back):
+    home, standby = start_cluster(), start_cluster(cluster_id="bbbb", snapshot=900)
+    home.move_reads(standby)
+    data = pickle.dumps(connect_reader(home.endpoints, standby_endpoints=standby.endpoints, retry_timeout=0))
+    standby.silent_nodes = set(range(4))
+    client = pickle.loads(data)
+    if is_rolled_back:
+        standby.move_reads(home)
+        assert_no_answer(client)  # The snapshot of `home` is below the bound.
+        home.publish_snapshot(901)
+    else:
+        standby.silent_nodes = set()
+    assert read_snapshots(client) == {901 if is_rolled_back else 900}
 
 
 def test_records_of_a_fenced_cluster_do_not_bound_a_pickled_client(start_cluster):

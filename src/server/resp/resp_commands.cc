@@ -286,6 +286,21 @@ void RespConnection::RunStatus(Arguments arguments) {
 }
 
 void RespConnection::RunNodes(Arguments arguments) {
+  if (!arguments.empty() && IsKeyword(arguments[0], "SURVEY")) {
+    return RunExclusively([](node::Service& service) { return service.SurveyMembers(); },
+                          [](RespWriter& writer, const node::MemberSurvey& survey) {
+                            writer.BeginArray(2);
+                            writer.WriteInteger(survey.member_count);
+                            writer.BeginArray(survey.members.size());
+                            for (const node::MemberSurvey::Member& member : survey.members) {
+                              writer.BeginArray(4);
+                              writer.WriteBulk(member.endpoint);
+                              writer.WriteInteger(member.has_coordinator ? 1 : 0);
+                              writer.WriteInteger(member.is_fenced ? 1 : 0);
+                              writer.WriteInteger(member.snapshot);
+                            }
+                          });
+  }
   const bool with_hash = !arguments.empty() && IsKeyword(arguments[0], "WITHHASH");
   const pb::RoutingTable table = RequireRoutingTable(front_end_.service);
   Reply([&](RespWriter& writer) {

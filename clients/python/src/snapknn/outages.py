@@ -25,21 +25,28 @@ _CONCURRENT_PROBE_COUNT = 32
 # this fraction of the timeout, plus a multiple of the time in which the node has answered the other lookup.
 _CONFIRMATION_TIMEOUT_FRACTION = 0.1
 _CONFIRMATION_DURATION_FACTOR = 4
-# These users are spread over the shards, so a node can read them all only if it reaches most other nodes.
-_SPREAD_USER_IDS = list(range(256))
+_MAX_REPORTING_NODE_COUNT = 3  # Of the nodes that one survey asks about the other members.
 
 
 class _NodeState(enum.Enum):
     CURRENT = enum.auto()  # It knows the newest snapshot.
     UNCONFIRMED = enum.auto()  # It refuses or holds default lookups, because nothing confirms its snapshot.
-    STOPPED = enum.auto()  # Its machine refuses the connection.
-    UNKNOWN = enum.auto()  # It may be serving other clients.
+    UNKNOWN = enum.auto()  # It may be serving other clients, even if a firewall refuses the connection.
 
 
 class _Probe(NamedTuple):
     endpoint: str
     state: _NodeState
-    snapshot: int | None = None  # The newest one from which the node has read the probed users.
+    snapshot: int | None = None  # The newest one from which the node has read the probed user.
+
+
+class _MemberReport(NamedTuple):
+    """An entry of the reply to KNN.NODES SURVEY."""
+
+    endpoint: bytes
+    has_coordinator: int
+    is_fenced: int
+    snapshot: int
 
 
 class OutageDetector:
@@ -97,8 +104,7 @@ class OutageDetector:
         owned_user_ids = table.find_owned_user_ids()
 
         def probe_node(endpoint: str) -> _Probe:
-            user_ids = [owned_user_ids.get(endpoint, 0)] if table.endpoints else _SPREAD_USER_IDS
-            return self._probe_node(pool, endpoint, user_ids)
+            return self._probe_node(pool, endpoint, owned_user_ids.get(endpoint, 0))
 
         # Mostly only one node has failed, and then any other one ends the survey.
         first_count = 0 if self.has_seen_outage() else 1
@@ -109,36 +115,73 @@ class OutageDetector:
                     if probe.state is _NodeState.CURRENT:
                         return None
                     probes.append(probe)
-        snapshots = [probe.snapshot for probe in probes if probe.snapshot is not None]
-        if not snapshots or not _is_outage(probes, has_all_nodes=bool(table.endpoints)):
-            return None
-        self._dispatcher.readmit_nodes([probe.endpoint for probe in probes if probe.snapshot is not None])
-        return max(snapshots)
+        probes = [probe for probe in probes if probe.state is _NodeState.UNCONFIRMED]
+        snapshot = self._prove_outage(pool, probes, are_nodes_distinct=bool(table.endpoints))
+        if snapshot is not None:
+            self._dispatcher.readmit_nodes([probe.endpoint for probe in probes if probe.snapshot is not None])
+        return snapshot
 
-    def _probe_node(self, pool: ConnectionPool, endpoint: str, user_ids: list[int]) -> _Probe:
+    def _prove_outage(
+        self, pool: ConnectionPool, probes: Sequence[_Probe], *, are_nodes_distinct: bool
+    ) -> int | None:
+        """Returns the newest snapshot if at least half of all members lack a coordinator, or else None.
+
+        A coordinator needs a majority of them. All of `probes` are UNCONFIRMED.
+        """
+        probed_endpoints = {probe.endpoint for probe in probes}
+        probed_count = len(probed_endpoints) if are_nodes_distinct else 1
+        snapshots = [probe.snapshot for probe in probes if probe.snapshot is not None]
+        max_member_count = 0
+        # The node with the newest snapshot also knows the most recent members.
+        for probe in sorted(probes, key=lambda probe: -(probe.snapshot or 0))[:_MAX_REPORTING_NODE_COUNT]:
+            try:
+                member_count, reports = self._fetch_member_reports(pool, probe.endpoint)
+            except (TransientError, WrongClusterError):
+                continue
+            if any(report.is_fenced for report in reports):
+                raise FencedError(f"{probe.endpoint}: a member reports that the cluster's reads are not ON")
+            # A node that holds default lookups may not have noticed yet that its coordinator is gone.
+            if any(
+                report.has_coordinator and report.endpoint.decode() not in probed_endpoints
+                for report in reports
+            ):
+                return None
+            snapshots += [report.snapshot for report in reports]
+            max_member_count = max(max_member_count, member_count)
+            if snapshots and 2 * max(probed_count, len(reports)) >= max_member_count:
+                return max(snapshots)
+        return None
+
+    def _fetch_member_reports(self, pool: ConnectionPool, endpoint: str) -> tuple[int, list[_MemberReport]]:
+        """Returns an upper bound of the member count, and the reports of those that the node reaches."""
+        reply = pool.send_command(endpoint, ["KNN.NODES", "SURVEY"], self._timeout)
+        if len(reply) > 2:  # Release 0.7 returns the routing table, whose live nodes were a majority.
+            return 2 * len(reply[1]) - 1, []
+        return reply[0], [_MemberReport(*entry[:4]) for entry in reply[1]]
+
+    def _probe_node(self, pool: ConnectionPool, endpoint: str, user_id: int) -> _Probe:
         if time.monotonic() < self._exclusion_end_times.get(endpoint, 0):
             return _Probe(endpoint, _NodeState.UNKNOWN)
         snapshot, start_time = None, time.monotonic()
         try:
             # Without a coordinator, a node reports its fence only to this kind of lookup.
-            command: list[Argument] = ["KNN.GET", "MINSNAPSHOT", 0, "COUNT", 1, "USERS", user_ids]
+            command: list[Argument] = ["KNN.GET", "MINSNAPSHOT", 0, "COUNT", 1, "USERS", [user_id]]
             snapshot = pool.send_command(endpoint, command, self._timeout)[0]
         except FencedError:
             raise
         except WrongClusterError:
             return _Probe(endpoint, _NodeState.UNKNOWN)
         except TransientError as error:
-            if error.is_connection_refused:
-                return _Probe(endpoint, _NodeState.STOPPED)
             if error.is_node_down:
-                if self._dispatcher.table.endpoints:  # Any other endpoint may lead to another node next time.
+                # Without a routing table, an endpoint may lead to another node next time.
+                if self._dispatcher.table.endpoints and not error.is_connection_refused:
                     self._exclusion_end_times[endpoint] = time.monotonic() + _SILENT_NODE_EXCLUSION_TIME
                 return _Probe(endpoint, _NodeState.UNKNOWN)
         timeout = _CONFIRMATION_TIMEOUT_FRACTION * self._timeout
         timeout += _CONFIRMATION_DURATION_FACTOR * (time.monotonic() - start_time)
         try:
             pool.send_command(
-                endpoint, ["KNN.GET", "COUNT", 1, "USERS", user_ids[:1]], min(timeout, self._timeout)
+                endpoint, ["KNN.GET", "COUNT", 1, "USERS", [user_id]], min(timeout, self._timeout)
             )
         except FencedError:
             raise
@@ -150,10 +193,3 @@ class OutageDetector:
             if error.is_timeout:
                 return _Probe(endpoint, _NodeState.UNCONFIRMED, snapshot)
         return _Probe(endpoint, _NodeState.CURRENT)
-
-
-def _is_outage(probes: Sequence[_Probe], *, has_all_nodes: bool) -> bool:
-    """A coordinator needs a majority of the nodes. None of `probes` is CURRENT."""
-    if has_all_nodes:
-        return 2 * sum(probe.state is not _NodeState.UNKNOWN for probe in probes) >= len(probes)
-    return any(probe.snapshot is not None for probe in probes)  # That node has read _SPREAD_USER_IDS.

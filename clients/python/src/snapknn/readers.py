@@ -68,7 +68,11 @@ class Reader:
 
     def restore_state(self, state: ReaderState) -> None:
         if state.is_on_standby:
-            self._move_reads(self._home, self._get_standby(time.monotonic() + self._retry_timeout))
+            try:
+                self._move_reads(self._home, self._get_standby(deadline=0))
+            except UnavailableError:
+                # The switch may have been rolled back. If not, `home` answers a default lookup with MOVED.
+                state = state._replace(min_snapshot=state.min_read_snapshot, requires_newest=True)
         _, self.min_snapshot, self._min_read_snapshot, self._requires_newest = state
 
     def observe_snapshot(self, snapshot: int, dispatcher: Dispatcher) -> None:
