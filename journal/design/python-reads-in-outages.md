@@ -52,6 +52,8 @@ node refuses connections, and that a node which reads users of all shards reache
 | Add the count to the routing table | A client without routing still knows only one node. Not built |
 | A node asks the other members, and returns their count and reports (chosen) | It needs one gated method. The options above rejected it for that reason, which was a mistake |
 
+The first lookup of an outage took 2,442, 2,428 and 2,466 ms in `bench/python_lookups.py`, as before, and 2,458 ms on nodes of 0.7.1.
+
 Cost: each survey that finds no current node adds one request, and one call per live member. A silent member delays it by 500 ms. The client asks up to three nodes until one proves the outage.
 Reads now fail if most nodes are stopped, where they used to continue, because a client cannot tell that from a firewall. Before the finalization of version 9, a client without routing
 continues only in a cluster of one or two nodes. With nodes of release 0.7, a client needs all live nodes to answer.
