@@ -48,5 +48,8 @@ Killing a coordinator at every step of the real tool found another. A former sou
 | A read-only port that each node advertises | Not built. It needs a flag, and a field that a coordinator of release 0.7 would drop |
 | A read-only port at a fixed distance from the client port | Chosen. Redis derives its bus port likewise |
 
+At first every node bound that port, and retried every second. That took the configured port of another cluster's node during its restart. So the read setting now names the newest switch to the cluster, and only then does a node bind, once.
+A check of the port itself from the tool was not kept: it cannot tell a firewall from a failed bind, and users without cluster clients need not open that port.
+
 `KNN.GET` must name the read-only ports too, since redis-py adopts the node of any `MOVED`. But the Python client of release 0.7 accepts only a destination that the target's status lists. It starts each connection with a plain `INFO`, so such a connection gets the main ports.
 A cluster client that opens a connection with `INFO` in capitals, and sends a `KNN.*` lookup on it before any `GET` or `CLUSTER`, would get them as well.

@@ -102,6 +102,8 @@ struct FrontEnd {
   Duration admission_timeout = 5s;
   // The Unix times in seconds at which the node's certificates expire, by file name.
   std::map<std::string, int64_t> certificate_expiry_times;
+  // Throws Error(kInvalid) if the cluster needs the node's read-only port, and the node cannot bind it.
+  std::function<void()> check_read_only_port = [] {};
 
   size_t connection_count = 0;  // Excess connections are counted apart.
   ClientConnections connections;

@@ -299,6 +299,20 @@ TEST_P(SwitchTest, ClustersThatReleasedTheirReadersRefuseToServe) {
   });
 }
 
+TEST_P(SwitchTest, RenewalsDoNotDelayTheRedirectionAfterTheCommit) {
+  RunTask([this]() -> Task<> {
+    EXPECT_EQ(co_await RunTool(2, 0, {.killed_step_index = 4}), "OK");
+    pb::AdminRequest renewal;
+    renewal.mutable_switch_step()->set_switch_id(ReadHead(2).reads().release_id());
+    for (const Duration deadline = scheduler_.GetTime() + 6s; scheduler_.GetTime() < deadline;) {
+      co_await CatchError(RunAction(2, renewal));
+      co_await SleepFor(GetRuntime(), 250ms);
+    }
+    EXPECT_EQ(ReadHead(2).reads().mode(), pb::ReadSetting::MOVED);
+    EXPECT_THAT(ListServingClusters(), testing::ElementsAre(0));
+  });
+}
+
 TEST_P(SwitchTest, ATargetThatCannotReachItsSourceReportsAProblem) {
   RunTask([this]() -> Task<> {
     are_clusters_connected_ = false;

@@ -15,6 +15,7 @@ import redis
 from tests.server.http_client import connect_http
 from tests.support.client import Client
 from tests.support.cluster import BINARY, list_group_members, run_snapknn
+from tests.tools.test_switch_safety import get_read_only_address
 
 ROLES = ("read", "write", "admin")
 
@@ -110,14 +111,16 @@ def test_only_health_checks_are_open(secure_cluster):
         client.send_request("GET", "/healthz")
 
 
-def get_read_only_endpoint(node):
-    host, port = node.endpoint.split(":")
-    return f"{host}:{int(port) + (10_000 if int(port) < 20_000 else -10_000)}"
-
-
-def test_read_only_port_needs_a_password_and_takes_no_write(secure_cluster):
-    endpoint = get_read_only_endpoint(secure_cluster.list_processes("node")[0])
-    directory = secure_cluster.directory / "security"
+def test_read_only_port_needs_a_password_and_takes_no_write(start_cluster):
+    cluster = start_cluster(node_count=1, dimension=1, flags=["--secure"])
+    directory = cluster.directory / "security"
+    options = {"tls_ca_file": directory / "ca.pem", "password": read_password(cluster, "admin")}
+    with contextlib.closing(Client(cluster.endpoints[0], **options)) as client:
+        status = client.get_status()
+        step = {"action": "PREPARE", "switch_id": "switch", "keeps_reads": True}
+        client.execute("KNN.ADMIN", "SWITCH", json.dumps(step))
+        client.execute("KNN.SWITCH", "PORT", status["cluster_id"])
+    endpoint = "{}:{}".format(*get_read_only_address(cluster.endpoints[0]))
     for password, command, error in (
         (None, ["KNN.GET", "USERS", 1], "Authentication required"),
         ((directory / "admin.password").read_text().strip(), ["KNN.SNAPSHOT"], "read-only port"),
@@ -131,7 +134,7 @@ def test_peer_and_metadata_ports_need_a_certificate(secure_cluster):
     client_endpoints = {
         endpoint
         for node in secure_cluster.list_processes("node")
-        for endpoint in (node.endpoint, get_read_only_endpoint(node), node.http_endpoint)
+        for endpoint in (node.endpoint, node.http_endpoint)
     }
     addresses = [
         connection.laddr
@@ -236,7 +239,7 @@ def test_web_page_cannot_write_to_an_open_node(open_cluster):
 def test_no_port_runs_a_command_inside_a_browser_protocol(open_cluster, prefix):
     node = psutil.Process(open_cluster.list_processes("node")[0].pid)
     addresses = [entry.laddr for entry in node.connections() if entry.status == psutil.CONN_LISTEN]
-    assert len(addresses) == 4
+    assert len(addresses) == 3
     for address in addresses:
         with socket.create_connection(address, timeout=60) as connection:
             connection.sendall(prefix + b"\r\nKNN.SNAPSHOT\r\n\r\n")

@@ -7,6 +7,7 @@ import urllib.request
 
 import psutil
 import pytest
+import redis
 
 from tests.support.client import wait_until
 from tests.support.cluster import REPOSITORY_DIRECTORY
@@ -38,11 +39,11 @@ def list_pages(cluster, tmp_path):
         with urllib.request.urlopen(f"http://127.0.0.1:{port}/api/v1/{path}") as response:
             return json.load(response)["data"]
 
-    def list_pages():
+    def list_pages(max_duration_s=60):
         return [
             rule["name"]
             for rule in fetch_data("rules")["groups"][0]["rules"]
-            if rule["alerts"] and rule["labels"]["severity"] == "page" and rule["duration"] <= 60
+            if rule["alerts"] and rule["labels"]["severity"] == "page" and rule["duration"] <= max_duration_s
         ]
 
     try:
@@ -71,3 +72,17 @@ def test_cluster_without_scrape_targets_pages(list_pages, tmp_path):
     (tmp_path / "empty.json").write_text("[]")
     (tmp_path / "empty.json").replace(tmp_path / "targets.json")
     wait_until(lambda: "SnapknnClusterUnavailable" in list_pages(), "the alert is active")
+
+
+def test_an_abandoned_switch_pages_and_so_do_its_refused_readers(cluster, list_pages):
+    client = cluster.connect()
+    # The target of this switch knows no endpoint of its source.
+    client.execute("KNN.ADMIN", "SWITCH", json.dumps({"action": "PREPARE", "switch_id": "switch"}))
+
+    def are_both_active():
+        for _ in range(10):
+            with pytest.raises(redis.ResponseError):
+                client.get_lists([1])
+        return {"SnapknnSwitchBlocked", "SnapknnReadersFenced"} <= set(list_pages(max_duration_s=300))
+
+    wait_until(are_both_active, "both alerts are active")

@@ -259,6 +259,22 @@ def test_a_target_whose_clock_is_ahead_has_the_last_takedown(start_cluster, tmp_
         assert list(new.get_neighbors(1).item_ids) == [2]
 
 
+def test_a_switch_completes_after_its_only_endpoint_of_the_target_has_failed(start_cluster):
+    source, target = (start_cluster(node_count=count, dimension=1, thread_count=1) for count in (1, 4))
+    node = target.list_processes("node")[0]
+    sides = [
+        SimpleNamespace(cluster=cluster) for cluster in (source, SimpleNamespace(endpoints=[node.endpoint]))
+    ]
+    result = run_switch_with_fault(
+        *sides, create_step_pattern("COMMIT"), 0, lambda _: target.kill([node]), "--ignore-offsets"
+    )
+    assert result[:2] == (True, 0), result
+    assert [source.connect().get_status()["reads"], target.connect(1).get_status()["reads"]] == [
+        "MOVED",
+        "ON",
+    ]
+
+
 def test_secured_clusters_may_differ_in_authority_and_password(start_cluster, tmp_path):
     source, target = (start_cluster(node_count=1, dimension=1, flags=["--secure"]) for _ in range(2))
     files = [json.loads((cluster.directory / "cluster.json").read_text()) for cluster in (source, target)]

@@ -4,7 +4,7 @@
 
 **Cause.** `MOVED` and `CLUSTER SLOTS` named the new cluster's nodes, the client adopted them, and a write names no cluster.
 
-**Fix.** Each node has a read-only port, and a switch redirects to those. [The design](../../design/switch-state.md#writes-of-redirected-clients) has the alternatives.
+**Fix.** Each node of a target has a read-only port, and a switch redirects to those. [The design](../../design/switch-state.md#writes-of-redirected-clients) has the alternatives.
 
 **Test.** `test_a_redirected_cluster_client_cannot_write_to_the_target`.
 

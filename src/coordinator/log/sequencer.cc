@@ -240,7 +240,12 @@ uint64_t Sequencer::AcceptWrite(OpenRecord& open, const PendingBatch& batch, con
   // The rows that precede all offsets are the initial load, which the target of a switch gets separately.
   const bool removes_rows = write.removal_count() > 0 || write.deletes_users();
   const bool adds_rows = write.item_count() > 0 || write.user_count() > 0 || write.exclusion_count() > 0;
-  if (!write.has_source() && (removes_rows || (adds_rows && offsets_.HasSources(open.offsets))))
+  // Once lists are served, a write that may hide items belongs to that load only if it says so.
+  const bool amends_rows = state_.ServesLists() && !write.has_load() && !write.is_initial_load() &&
+                           (write.exclusion_count() > 0 || write.updated_item_count() > 0 ||
+                            write.label_bytes() > 0 || write.filter_bytes() > 0);
+  if (!write.has_source() &&
+      (removes_rows || amends_rows || (adds_rows && offsets_.HasSources(open.offsets))))
     open.transaction.head.set_last_unsourced_position(position);
   return position;
 }

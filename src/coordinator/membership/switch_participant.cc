@@ -84,8 +84,10 @@ Task<std::optional<pb::SwitchStep>> SwitchParticipant::FindDueStep() {
   step.set_switch_id(GetSwitch().id());
   if (phase != pb::SwitchState::RECEIVING) {
     const Duration pause_end = phase_time_ + GetSwitch().pause_limit_ms() * 1ms + kPauseGracePeriod;
-    if (now >= renewal_time_ + kSwitchRenewalTimeout) {
-      step.set_action(phase == pb::SwitchState::COMMITTED ? pb::SwitchStep::REDIRECT : pb::SwitchStep::ABORT);
+    const bool is_committed = phase == pb::SwitchState::COMMITTED;
+    // Renewals do not delay the redirection: a running tool may have lost its connections to the target.
+    if (now >= (is_committed ? phase_time_ : renewal_time_) + kSwitchRenewalTimeout) {
+      step.set_action(is_committed ? pb::SwitchStep::REDIRECT : pb::SwitchStep::ABORT);
     } else if (phase == pb::SwitchState::PAUSED && running_step_count_ == 0 && now >= pause_end) {
       step.set_action(pb::SwitchStep::RESUME);
       step.set_pause_number(GetSwitch().pause_number());
@@ -120,10 +122,6 @@ std::string SwitchParticipant::DescribeBlockage() const {
         "the reads are fenced, because a switch from cluster {} was interrupted, and that cluster has not "
         "reported its outcome{}{}. Run `snapknn switch` again",
         GetSwitch().peer_cluster_id(), probe_error_.empty() ? "" : ": ", probe_error_);
-  }
-  if (GetSwitch().phase() == pb::SwitchState::COMMITTED && has_lasted(phase_time_)) {
-    return fmt::format("the reads are OFF, because a switch has committed, but cannot turn cluster {} on",
-                       GetSwitch().peer_cluster_id());
   }
   if (head.reads().mode() == pb::ReadSetting::OFF && !head.switch_lock().owner().empty() &&
       has_lasted(fence_.GetLockRenewalTime())) {

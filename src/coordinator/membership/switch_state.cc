@@ -31,16 +31,20 @@ bool IsWaitingTarget(const pb::Head& head, const std::string& switch_id) {
 }
 
 // The switch of release 0.7 stores no release_id, but leaves its lock behind.
+bool HasUnnamedRelease(const pb::Head& head) {
+  if (!head.reads().release_id().empty() || head.format_version() < kClusterVersion9) return false;
+  return head.switch_state().has_unnamed_release() ||
+         (head.reads().mode() == pb::ReadSetting::MOVED && head.switch_lock().renewal_count() > 0);
+}
+
 bool HasReleasedReaders(const pb::Head& head) {
-  return !head.reads().release_id().empty() ||
-         (head.format_version() >= kClusterVersion9 && head.reads().mode() == pb::ReadSetting::MOVED &&
-          head.switch_lock().renewal_count() > 0);
+  return !head.reads().release_id().empty() || HasUnnamedRelease(head);
 }
 
 std::string DescribeRelease(const pb::Head& head) {
   const std::string& cluster_id = head.switch_state().release_cluster_id();
   return cluster_id.empty()
-             ? fmt::format("this cluster's readers are {}", FormatReadSetting(head.reads()))
+             ? "a switch of release 0.7 has moved this cluster's readers"
              : fmt::format("a switch has moved this cluster's readers to cluster {}", cluster_id);
 }
 
@@ -64,7 +68,10 @@ SwitchState::Switch& StartSwitch(const pb::SwitchStep& step, SwitchState::Phase 
 
 void EndSwitch(pb::Head& head) {
   if (HasPhase(head, SwitchState::IDLE)) return;
-  StoreReadMode(head.switch_state().running().final_reads(), head);
+  const pb::ReadSetting& final_reads = head.switch_state().running().final_reads();
+  StoreReadMode(final_reads, head);
+  if (HasPhase(head, SwitchState::RECEIVING))
+    head.mutable_reads()->set_received_switch_id(final_reads.received_switch_id());
   head.mutable_switch_state()->clear_running();
   head.mutable_reads()->clear_switch_id();
   CountChange(head);
@@ -88,7 +95,11 @@ void CheckUnsourcedWrites(const pb::SwitchStep& step, const pb::Head& head) {
 void BeginSwitch(const pb::SwitchStep& step, pb::Head& head) {
   if (IsUndecidedSource(head, step.switch_id())) return;
   RequireIdleState(step, head);
-  if (HasReleasedReaders(head) || head.reads().mode() == pb::ReadSetting::MOVED) {
+  const bool is_repetition = HasUnnamedRelease(head) && !step.destinations().empty() &&
+                             std::ranges::equal(step.destinations(), head.reads().destinations());
+  if (is_repetition) {
+    head.mutable_switch_state()->set_has_unnamed_release(true);  // The pause replaces the MOVED.
+  } else if (HasReleasedReaders(head) || head.reads().mode() == pb::ReadSetting::MOVED) {
     throw Error(
         ErrorCode::kInvalid,
         "the source is {}, which is not the target, or no longer has the readers: pass the cluster that "
@@ -133,7 +144,7 @@ void CommitSwitch(const pb::SwitchStep& step, pb::Head& head) {
   SwitchState::Switch& running = GetUndecidedSwitch(step, head);
   RequirePause(step, running);
   CheckUnsourcedWrites(step, head);
-  if (step.target_snapshot() <= running.last_read_snapshot()) {
+  if (!HasUnnamedRelease(head) && step.target_snapshot() <= running.last_read_snapshot()) {
     throw Error(ErrorCode::kInvalid, "the target has snapshot {}, but the readers may have seen snapshot {}",
                 step.target_snapshot(), running.last_read_snapshot());
   }
@@ -142,6 +153,7 @@ void CommitSwitch(const pb::SwitchStep& step, pb::Head& head) {
   running.set_phase(SwitchState::COMMITTED);
   head.mutable_switch_state()->set_release_cluster_id(running.peer_cluster_id());
   head.mutable_switch_state()->clear_received_release_ids();
+  head.mutable_switch_state()->clear_has_unnamed_release();
   head.mutable_switch_state()->mutable_followed_target()->set_tls_authority(step.target_tls_authority());
   head.mutable_reads()->clear_switch_id();
   head.mutable_reads()->set_release_id(step.switch_id());
@@ -174,11 +186,13 @@ void PrepareTarget(const pb::SwitchStep& step, pb::Head& head) {
   running.set_peer_cluster_id(step.source().cluster_id());
   *running.mutable_source() = step.source();
   running.mutable_source()->set_switch_id(step.switch_id());
+  head.mutable_reads()->set_received_switch_id(step.switch_id());
   if (!IsFenced(head.reads()) && !step.keeps_reads()) StoreReadMode(ParseReadSetting("OFF"), head);
 }
 
 void ForgetRelease(pb::Head& head) {
   head.clear_switch_lock();
+  if (head.has_switch_state()) head.mutable_switch_state()->clear_has_unnamed_release();
   if (head.reads().release_id().empty()) return;
   head.mutable_reads()->clear_release_id();
   head.mutable_switch_state()->clear_release_cluster_id();
@@ -197,6 +211,7 @@ void ActivateTarget(const pb::SwitchStep& step, pb::Head& head) {
   state.mutable_received_release_ids()->DeleteSubrange(
       0, std::max(0, state.received_release_ids_size() - kMaxReceivedReleaseCount));
   state.mutable_running()->clear_final_reads();
+  state.mutable_running()->mutable_final_reads()->set_received_switch_id(step.switch_id());
   ForgetRelease(head);
   EndSwitch(head);
 }
@@ -244,6 +259,9 @@ void ApplySwitchStep(const pb::SwitchStep& step, pb::Head& head) {
 void ApplyReadSetting(const pb::ReadSetting& setting, bool is_forced, pb::Head& head) {
   if (is_forced) {
     ForgetRelease(head);
+    // The source may have committed, so its readers may need the read-only ports.
+    if (HasPhase(head, SwitchState::RECEIVING))
+      *head.mutable_switch_state()->mutable_running()->mutable_final_reads() = head.reads();
   } else if (HasPhase(head, SwitchState::RECEIVING)) {
     // A retried ON would take effect after an abort, beside the source.
     throw Error(
@@ -258,6 +276,7 @@ void ApplyReadSetting(const pb::ReadSetting& setting, bool is_forced, pb::Head& 
         "--force once none of them can reach this cluster any more",
         DescribeRelease(head));
   }
+  if (HasUnnamedRelease(head)) head.mutable_switch_state()->set_has_unnamed_release(true);
   EndSwitch(head);
   if (head.has_switch_state()) head.mutable_switch_state()->clear_followed_target();
   StoreReadMode(setting, head);

@@ -9,16 +9,22 @@
 
 namespace snapknn::server {
 
-// Only a switch needs the port, so a node also runs while it is taken, and keeps trying to bind it.
+// The port is open only on the target of a switch. A node tries to bind it once per switch, and once after
+// its start: with retries, it would take the port of another process while that restarts.
 class ReadOnlyListener {
  public:
   ReadOnlyListener(FrontEnd& front_end, boost::asio::any_io_executor executor,
                    const net::Address& client_address);
 
  private:
-  Task<> BindPort(boost::asio::any_io_executor executor, net::Address address);
+  Task<> WatchReadSetting();
+  void UpdateListener();
 
   FrontEnd& front_end_;
+  const boost::asio::any_io_executor executor_;
+  const net::Address address_;
+  std::string switch_id_;   // The ReadSetting.received_switch_id of the last update.
+  std::string bind_error_;  // Empty unless that update has failed.
   std::optional<net::Listener> listener_;
 };
 

@@ -337,9 +337,15 @@ void RespConnection::RunSwitchQuery(Arguments arguments) {
       WriteLiveNodes(writer, table);
     });
   }
+  if (arguments.size() == 2 && IsKeyword(arguments[0], "PORT")) {
+    RequireClusterId(arguments[1], service.GetClusterId());
+    front_end_.check_read_only_port();
+    return ReplyOk();
+  }
   if (arguments.size() != 4 || !IsKeyword(arguments[0], "OUTCOME")) {
-    throw Error(ErrorCode::kInvalid,
-                "KNN.SWITCH needs NODES cluster_id, or OUTCOME cluster_id switch_id change_count");
+    throw Error(
+        ErrorCode::kInvalid,
+        "KNN.SWITCH needs NODES cluster_id, PORT cluster_id, or OUTCOME cluster_id switch_id change_count");
   }
   pb::SwitchSource source;
   source.set_cluster_id(std::move(arguments[1]));

@@ -4,14 +4,15 @@
 
 #include <algorithm>
 #include <array>
+#include <future>
 #include <optional>
 
 #include "base/error.h"
-#include "net/address.h"
 #include "protocol/read_setting.h"
 #include "protocol/release.h"
 #include "tools/backup/switch_side.h"
 #include "tools/backup/target_catch_up.h"
+#include "tools/client/channel.h"
 #include "tools/formats/mapped_file.h"
 
 namespace snapknn::transfer {
@@ -24,6 +25,7 @@ constexpr std::chrono::milliseconds kFirstPauseLimit{500};
 // Before the fence, the target gets this many chances to catch up between two snapshots of the source.
 constexpr int kUnfencedCatchUpCount = 4;
 constexpr size_t kMaxProbedEndpointCount = 8;
+constexpr std::chrono::seconds kPortCheckTimeout{2};
 constexpr std::string_view kRecoveryAdvice =
     "The clusters end it by themselves once the target reaches the source. Otherwise, run this command "
     "again.";
@@ -49,12 +51,24 @@ std::string ReadAuthority(const client::ClientOptions& options) {
       authority.size(), kMaxSwitchAuthorityBytes);
 }
 
-// Throws Error(kInvalid) if another cluster or service listens on the read-only port of a destination.
-void CheckReadOnlyPorts(client::ClientOptions options, const std::vector<std::string>& destinations) {
-  options.endpoints.resize(1);
-  for (const std::string& destination : destinations)
-    options.endpoints.push_back(net::FormatAddress(net::GetReadOnlyAddress(net::ParseAddress(destination))));
-  client::Client(std::move(options)).CheckEndpoints();
+// Throws Error(kInvalid) if a destination has failed to bind its read-only port. It skips those that do not
+// answer, since the tool may reach the cluster only through a proxy.
+void CheckReadOnlyPorts(const SwitchSide& target, const std::vector<std::string>& destinations) {
+  std::vector<std::future<void>> checks;
+  for (const std::string& destination : destinations) {
+    client::ClientOptions options = target.GetOptions();
+    options.endpoints = {destination};
+    options.request_timeout = kPortCheckTimeout;
+    options.retry_timeout = {};
+    checks.push_back(std::async(std::launch::async, [&target, options = std::move(options)] {
+      try {
+        client::ClientChannel(options).RunCommand({"KNN.SWITCH", "PORT", target.GetStatus().cluster_id()});
+      } catch (const Error& error) {
+        if (error.GetCode() == ErrorCode::kInvalid) throw;
+      }
+    }));
+  }
+  for (std::future<void>& check : checks) check.get();
 }
 
 // The clusters store the state of the switch, and refuse every step that is unsafe or out of date. This class
@@ -66,20 +80,24 @@ class ReaderSwitch {
   void MoveReaders() {
     CheckClusters();
     WaitForEarlierSwitch();
-    if (IsComplete())
+    // The switch of release 0.7 leaves only its lock. Its repetition stores the release and the read-only
+    // ports.
+    is_repetition_ = IsComplete() && source_.GetState().release_id().empty() &&
+                     source_.GetStatus().switch_lock().renewal_count() > 0;
+    if (IsComplete() && !is_repetition_)
       return fmt::print("The source is already {}, and the target is ON.\n",
                         FormatReadSetting(source_.GetReads()));
-    RequirePublishedLoad(source_.GetStatus(), target_.GetStatus());
+    if (!is_repetition_) RequirePublishedLoad(source_.GetStatus(), target_.GetStatus());
     RequireNoManualRedirection();
-    CheckReadOnlyPorts(options_.target, destinations_);
     try {
       BeginSwitch();
-      CommitAfterCatchUp();
+      CheckReadOnlyPorts(target_, destinations_);
+      is_repetition_ ? CommitRepetition() : CommitAfterCatchUp();
     } catch (const Error& error) {
       throw Error(error.GetCode(), "{}{}", error.what(), AbortSwitch());
     }
     try {
-      target_.RunStep(pb::SwitchStep::ACTIVATE);
+      ActivateTarget();
       source_.RunStep(pb::SwitchStep::REDIRECT);
     } catch (const Error& error) {
       throw Error(error.GetCode(), "{}\nThe switch has committed. {}", error.what(), kRecoveryAdvice);
@@ -182,9 +200,10 @@ class ReaderSwitch {
     step.set_expected_change_count(source_.GetState().change_count());
     step.set_target_cluster_id(target_.GetStatus().cluster_id());
     step.set_accepts_unsourced_writes(AcceptsUnsourcedWrites());
+    if (is_repetition_) *step.mutable_destinations() = source_.GetReads().destinations();
     source_.StartRenewals();
     source_.RunStep(pb::SwitchStep::BEGIN, step);
-    goal_ = ReadSource();
+    if (!is_repetition_) goal_ = ReadSource();
     target_.StartRenewals();
     PrepareTarget(std::move(preparation));
   }
@@ -206,6 +225,20 @@ class ReaderSwitch {
     }
   }
 
+  // The nodes that --to names may have failed since the catch-up, so the retries also use the destinations.
+  void ActivateTarget() {
+    pb::AdminRequest request;
+    request.mutable_switch_step()->set_action(pb::SwitchStep::ACTIVATE);
+    request.mutable_switch_step()->set_switch_id(switch_id_);
+    try {
+      polling_client_.RunAdminAction(request);
+    } catch (const Error&) {
+      client::ClientOptions options = options_.target;
+      options.endpoints.insert(options.endpoints.end(), destinations_.begin(), destinations_.end());
+      client::Client(std::move(options)).RunAdminAction(request);
+    }
+  }
+
   // Returns a sentence about a failure, or an empty string.
   std::string AbortSwitch() {
     try {
@@ -218,7 +251,7 @@ class ReaderSwitch {
   }
 
   bool AcceptsUnsourcedWrites() const {
-    return options_.accepts_unsourced_writes || options_.ignores_offsets;
+    return options_.accepts_unsourced_writes || options_.ignores_offsets || is_repetition_;
   }
 
   PublishedState ReadSource() {
@@ -256,7 +289,7 @@ class ReaderSwitch {
     try {
       source_.RunStep(pb::SwitchStep::PAUSE, step);
       const auto deadline = SwitchClock::now() + limit;
-      if (auto problem = UpdateGoal() ? CatchUpWithGoal(deadline) : std::nullopt) {
+      if (auto problem = !is_repetition_ && UpdateGoal() ? CatchUpWithGoal(deadline) : std::nullopt) {
         source_.RunStep(pb::SwitchStep::RESUME, step);
         return problem;
       }
@@ -270,6 +303,12 @@ class ReaderSwitch {
       if (error.GetCode() != ErrorCode::kGone) throw;
       return error.what();
     }
+  }
+
+  // The target already serves the readers, so it has nothing to catch up with.
+  void CommitRepetition() {
+    if (const auto problem = CommitDuringPause(1, kMaxSwitchPauseLimit))
+      throw Error(ErrorCode::kTryAgain, "{}", *problem);
   }
 
   void CommitAfterCatchUp() {
@@ -301,6 +340,7 @@ class ReaderSwitch {
   SwitchSide target_{options_.target, switch_id_};
   const std::vector<std::string> destinations_ = target_.ListLiveEndpoints(kMaxReadDestinationCount);
   client::Client polling_client_{DisableRetries(options_.target)};
+  bool is_repetition_ = false;
   PublishedState goal_;
   PublishedState target_state_;
   SwitchClock::time_point deadline_;

@@ -16,7 +16,10 @@
 namespace snapknn::launcher {
 namespace {
 
-constexpr uint32_t kFirstPort = 10'000;  // Most well-known services are below it.
+// The read-only port of each of these is below kFirstPort, so it is never allocated. Most well-known services
+// are below both.
+constexpr uint16_t kFirstPort = 20'000;
+constexpr uint16_t kLastPort = 29'999;
 constexpr size_t kMinCandidateCount = 8'192;
 
 std::vector<uint16_t> ListCandidatePorts() {
@@ -24,7 +27,7 @@ std::vector<uint16_t> ListCandidatePorts() {
   uint32_t last_ephemeral = 60'999;
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral >> last_ephemeral;
   std::vector<uint16_t> ports;
-  for (uint32_t port = kFirstPort; port <= UINT16_MAX; ++port) ports.push_back(port);
+  for (uint16_t port = kFirstPort; port <= kLastPort; ++port) ports.push_back(port);
   std::vector<uint16_t> safe_ports = ports;
   std::erase_if(safe_ports, [&](uint16_t port) { return port >= first_ephemeral && port <= last_ephemeral; });
   return safe_ports.size() >= kMinCandidateCount ? safe_ports : ports;
