@@ -27,10 +27,11 @@ from tests.tools.switch_readers import ITEM_COUNT, USER_COUNT, K, embed_item, em
 class Side:
     """A cluster, and the consumer of a log whose entry i takes down item i. An entry is added every 20 ms."""
 
-    def __init__(self, cluster, model, start_time):
+    def __init__(self, cluster, model, start_time, item_count):
         self.cluster, self.model, self.start_time = cluster, model, start_time
+        self.item_count = item_count
         self.client = snapknn.Client(cluster.endpoints, model=model)
-        self.client.upsert_items(range(ITEM_COUNT), [embed_item(model, index) for index in range(ITEM_COUNT)])
+        self.client.upsert_items(range(item_count), [embed_item(model, index) for index in range(item_count)])
         self.client.upsert_users(range(USER_COUNT), [embed_user(model)] * USER_COUNT)
         self.client.wait_until_visible(
             self.client.write_atomically(expired_item_ids=[0], source=("log", 0, 1))
@@ -39,7 +40,7 @@ class Side:
     def consume_log(self, stop):
         offset = 1
         while not stop.wait(0.02):
-            end = min(int((time.monotonic() - self.start_time) / 0.02), ITEM_COUNT - K)
+            end = min(int((time.monotonic() - self.start_time) / 0.02), self.item_count - K)
             if end > offset:
                 self.client.write_atomically(expired_item_ids=range(offset, end), source=("log", offset, end))
                 offset = end
@@ -53,7 +54,7 @@ class Side:
 
 
 @contextlib.contextmanager
-def run_sides(start_cluster, directory, node_count, **reader_options):
+def run_sides(start_cluster, directory, node_count, item_count=ITEM_COUNT, **reader_options):
     """Yields the serving side, the fenced one and their readers."""
     start_time, stop = time.monotonic(), threading.Event()
 
@@ -65,7 +66,10 @@ def run_sides(start_cluster, directory, node_count, **reader_options):
             "flags": ["--model", model],
         }
         return Side(
-            start_cluster(node_count=node_count, snapshot_interval_ms=200, **options), model, start_time
+            start_cluster(node_count=node_count, snapshot_interval_ms=200, **options),
+            model,
+            start_time,
+            item_count,
         )
 
     with concurrent.futures.ThreadPoolExecutor() as executor:
@@ -445,7 +449,12 @@ def test_the_tool_is_killed_at_every_step(start_cluster, tmp_path):
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize("failing_side", ["source", "target"])
 def test_a_coordinator_is_killed_at_every_step(start_cluster, tmp_path, failing_side):
-    with run_sides(start_cluster, tmp_path, node_count=4, kills_nodes=True) as (source, target, readers):
+    item_count = 90_000  # The log of takedowns must last for the test's timeout.
+    with run_sides(start_cluster, tmp_path, node_count=4, item_count=item_count, kills_nodes=True) as (
+        source,
+        target,
+        readers,
+    ):
         for step_index in itertools.count():
             side = source if failing_side == "source" else target
             is_injected, exit_code, errors = run_switch_with_fault(
