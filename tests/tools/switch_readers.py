@@ -49,8 +49,8 @@ def parse_answer(snapshot, item_ids, scores):
     return Answer(snapshot, int(item_ids[0, 0]), _SCORE_OFFSETS[offset])
 
 
-def create_python_reader(cluster, standby):
-    client = snapknn.Client(cluster.endpoints, standby_endpoints=standby.endpoints[:1])
+def create_python_reader(cluster, standby_endpoints):
+    client = snapknn.Client(cluster.endpoints, standby_endpoints=standby_endpoints)
 
     def read_lists():
         batch = client.get_neighbor_batch(range(USER_COUNT), with_scores=True)
@@ -163,7 +163,9 @@ class Readers:
 
 @contextlib.contextmanager
 def run_readers(old_cluster, new_cluster, directory, kills_nodes=False):
-    functions = {"python": create_python_reader(old_cluster, new_cluster)}
+    # The client connects to the standby at its first redirection, so one of these nodes must then be running.
+    standby_endpoints = new_cluster.endpoints[: 2 if kills_nodes else 1]
+    functions = {"python": create_python_reader(old_cluster, standby_endpoints)}
     # The cluster client of redis-py 4.3 raises a TypeError of its own once a node is lost.
     if redis.VERSION >= (4, 4) or not kills_nodes:
         functions["cluster_client"] = create_cluster_reader(old_cluster)
