@@ -52,7 +52,10 @@ TEST_P(CoordinatorMemoryTest, TokensWithRoomLastAnHour) {
   std::vector<uint64_t> positions;
   for (size_t index = 0; index < 10; ++index, AdvanceTime(2s))
     positions.push_back(WriteWithToken(index).GetValue());
-  AdvanceTime(1h - 20s);
+  AdvanceTime(30min);
+  KillAllNodes();
+  StartAllNodes();
+  AdvanceTime(30min - 20s);
   for (size_t index = 0; index < positions.size(); ++index)
     EXPECT_EQ(WriteWithToken(index).GetValue(), positions[index]);
   AdvanceTime(2min);

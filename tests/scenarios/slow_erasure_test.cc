@@ -148,7 +148,7 @@ TEST_P(SlowErasureTest, ErasesInTimeIfEveryTermIsShort) {
     AdvanceTime(1s);
   }
   EXPECT_GE(read_generation(), first_generation + 4);
-  EXPECT_TRUE(!AreUsersStored() || IsErasureReportedOverdue());
+  EXPECT_FALSE(AreUsersStored());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowErasureTest, testing::Range(0, 3));

@@ -38,13 +38,13 @@ class StandbyTest : public ClusterFixture {
   }
 
   // Kills `machine`, and publishes a snapshot without any background job. CountNewProbes then covers this.
-  void LoseNode(size_t machine) {
+  void LoseNode(size_t machine, bool resumes_background_jobs = true) {
     SetBackgroundJobDelay(Duration::max());
     initial_counts_ = GetProbeCounts();
     cluster_->KillProcess(machine);
     EXPECT_LT(PublishRows(coordinator_), 5);
     ExpectExactSearches();
-    SetBackgroundJobDelay(0s);
+    if (resumes_background_jobs) SetBackgroundJobDelay(0s);
   }
 
   // Item i has the vector (i). User i is moved next to it, and searched again.
@@ -96,6 +96,32 @@ TEST_P(StandbyTest, RestoresTheStandbysAfterARestartOfAllNodes) {
   WaitForStandbys();
   LoseNode(GetPeer(0));
   ExpectPromotionWithoutLoad();
+}
+
+TEST_P(StandbyTest, BuildsTheStandbysBesideTheRounds) {
+  WaitForStandbys();
+  LoseNode(GetPeer(0), /*resumes_background_jobs=*/false);
+  for (int snapshot = 0; snapshot < 5; ++snapshot, AdvanceTime(300ms))
+    EXPECT_LT(PublishRows(coordinator_), 1);
+  const pb::ClusterStatus status = RequireStatus();
+  EXPECT_GT(status.missing_standby_count(), 0);
+  EXPECT_EQ(status.phase(), "replan");
+
+  SetBackgroundJobDelay(0s);
+  WaitForStandbys();
+  LoseNode(GetPeer(1));
+  ExpectPromotionWithoutLoad();
+}
+
+TEST_P(StandbyTest, LoadsTheShardsWhoseStandbysAreNotReady) {
+  WaitForStandbys();
+  LoseNode(GetPeer(0), /*resumes_background_jobs=*/false);
+  cluster_->KillProcess(GetPeer(1));
+  SetBackgroundJobDelay(2s);
+  initial_counts_ = GetProbeCounts();
+  EXPECT_LT(PublishRows(coordinator_), 10);
+  EXPECT_GT(CountNewProbes("shard_loaded"), 0);
+  ExpectExactSearches();
 }
 
 TEST_P(StandbyTest, BuildsTheReverseTablesBeforeTheTimeoutWhileAStepWaits) {

@@ -87,7 +87,6 @@ Tuning DrawTuning(Random& random) {
   lower_value(tuning.min_recompute_hit_count, {0, 1000});
   lower_value(tuning.min_seeded_pair_count, {0});
   lower_value(tuning.token_run_size, {4, 32});
-  tuning.max_token_retention = 11min;  // Script::CheckStorageBounds waits for it.
   tuning.index = {.min_rows_per_component = 1,
                   .max_turnover = 0.5,
                   .migrated_rows_per_thread = tuning.searches_per_round,
@@ -157,6 +156,8 @@ Scenario DrawScenario(Random& random) {
                                scenario.config.space.dimension > 1 && random.DrawBool();
   scenario.has_long_idle_phase =
       scenario.config.snapshot_interval == 0ms && scenario.config.node_count <= 4 && random.DrawBool(0.2);
+  // Script::CheckStorageBounds waits until the tokens have expired.
+  if (scenario.has_long_idle_phase) scenario.tuning.max_token_retention = 11min;
   scenario.has_metadata_rollback = random.DrawBool(0.1);
   scenario.has_slow_rounds_phase =
       scenario.config.snapshot_interval == 3s && !scenario.has_interval_changes && random.DrawBool();

@@ -2,8 +2,10 @@
 // state of each partition.
 #pragma once
 
+#include <optional>
 #include <ranges>
 
+#include "base/runtime.h"
 #include "base/shard_map.h"
 #include "engine/rows/partition_page.h"
 #include "engine/rows/row_batch.h"
