@@ -43,6 +43,12 @@ rpc::NodeId TakeCandidate(const rpc::Topology& topology, const WriteProgress& pr
   return node;
 }
 
+// A node with a hung disk may stay live, and each read from it lasts until its timeout. Such reads may take a
+// fifth of the time.
+Duration GetAvoidanceEndTime(Duration read_start_time, Duration now, Duration failure_timeout) {
+  return now + std::max(failure_timeout, 4 * std::min(now - read_start_time, 3 * failure_timeout));
+}
+
 }  // namespace
 
 SegmentClient::SegmentClient(Runtime& runtime, rpc::Rpc& rpc, SegmentStore& store, Duration failure_timeout)
@@ -241,10 +247,10 @@ std::vector<rpc::NodeId> SegmentClient::ListSources(const pb::SegmentLocation& l
   std::ranges::copy_if(location.nodes(), std::back_inserter(nodes),
                        [&](rpc::NodeId node) { return topology_ && topology_->IsLive(node); });
   if (!nodes.empty()) std::ranges::rotate(nodes, nodes.begin() + runtime_.GetRandom() % nodes.size());
+  std::ranges::stable_partition(nodes, [&](rpc::NodeId node) { return node == self_; });
   std::ranges::stable_partition(nodes, [&](rpc::NodeId node) {
     return !avoid_until_.contains(node) || avoid_until_[node] < runtime_.GetMonotonicTime();
   });
-  std::ranges::stable_partition(nodes, [&](rpc::NodeId node) { return node == self_; });
   return nodes;
 }
 
@@ -264,9 +270,10 @@ Task<std::string> SegmentClient::ReadSegment(pb::SegmentLocation location, std::
   const rpc::CallOptions options{rpc_.GetTransferTimeout(location.segment().size()), stop};
   Result<std::string> result = Error(ErrorCode::kStorage, "no live node holds {}", id.GetFileName());
   for (const rpc::NodeId node : ListSources(location)) {
+    const Duration start_time = runtime_.GetMonotonicTime();
     result = co_await CatchError(ReadCopy(topology->GetDestination(node), request, options, priority));
     if (result.IsOk() || stop.stop_requested()) break;
-    avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;
+    avoid_until_[node] = GetAvoidanceEndTime(start_time, runtime_.GetMonotonicTime(), failure_timeout_);
   }
   co_return std::move(result.GetValue());
 }
@@ -307,10 +314,11 @@ Task<> SegmentClient::ReadParts(pb::SegmentLocation location, PartHandler handle
   std::optional<Error> error = Error(ErrorCode::kStorage, "no live node holds {}",
                                      SegmentId::FromMessage(location.segment().id()).GetFileName());
   for (const rpc::NodeId node : ListSources(location)) {
+    const Duration start_time = runtime_.GetMonotonicTime();
     error = co_await ReadPartsOfCopy(topology->GetDestination(node), location.segment(), handle_part, stop,
                                      priority);
     if (!error || stop.stop_requested()) break;
-    avoid_until_[node] = runtime_.GetMonotonicTime() + failure_timeout_;
+    avoid_until_[node] = GetAvoidanceEndTime(start_time, runtime_.GetMonotonicTime(), failure_timeout_);
   }
   if (error) throw Error(*error);
 }

@@ -100,6 +100,28 @@ TEST_P(DeferredEvictionTest, TheOnlyCopyOnANodeThatBlocksTheRoundServesUntilItIs
   ExpectEvictionOnlyAfterTheLoads(&simulation::MachineConditions::compute_job_delay);
 }
 
+// Each of the two nodes is the target of some shards that only the other one holds.
+TEST_P(DeferredEvictionTest, TwoHungNodesDoNotWaitForEachOther) {
+  SetBackgroundJobDelay(Duration::max());
+  cluster_->KillProcess(GetPeer(0));
+  AdvanceTime(6s);
+  cluster_->StartProcess(GetPeer(0));
+  AdvanceTime(6s);
+  ASSERT_GT(RequireStatus().missing_backup_count(), 0);
+  ASSERT_EQ(DescribeResult(WriteRows(coordinator_)), "OK");
+  for (const size_t machine : {GetPeer(1), GetPeer(3)}) {
+    cluster_->GetConditions(machine).storage_job_delay = Duration::max();
+    cluster_->GetConditions(machine).compute_job_delay = Duration::max();
+  }
+  ExpectLookupsUntil(20s, [] { return false; });
+
+  for (const size_t machine : {coordinator_, GetPeer(0), GetPeer(2)})
+    cluster_->GetConditions(machine).background_job_delay = 0s;
+  EXPECT_LT(MeasureTimeUntil([&] { return IsQuarantined(GetPeer(1)) && IsQuarantined(GetPeer(3)); }), 40s);
+  EXPECT_LT(MeasureVisibilitySeconds(GetPeer(2)), 10);
+  ExpectLookupsUntil(1s, [] { return false; });
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, DeferredEvictionTest, testing::Range(0, 3));
 
 }  // namespace

@@ -90,13 +90,12 @@ void EpochStarter::RecordCopies(const pb::Member& process, const pb::CopyReport&
 
 void EpochStarter::SwitchInReplacements(const pb::Member& process) {
   const rpc::NodeId node = state_.topology->FindNode(process.name());
-  if (!membership_.GetRecords().at(process.name()).awaits_replacements ||
-      !membership_.IsEvictionDeferred(membership_.GetRecords().at(process.name())) ||
-      !steps_.GetBusyNodes().contains(node))
-    return;
+  const auto is_kept = [&](rpc::NodeId other) { return eviction_costs_.IsKeptForCopies(other); };
+  if (!is_kept(node) || std::ranges::none_of(steps_.GetBusyNodes(), is_kept)) return;
   bool has_loaded_copy = false;
-  for (const uint32_t shard : eviction_costs_.ListOnlyCopies(node)) {
-    if (state_.topology->GetPrimary(shard) != state_.topology->GetBackup(shard)) continue;
+  for (const uint32_t shard : eviction_costs_.ListReplaceableCopies(node)) {
+    // A working holder gets its copy from the configure step of this epoch.
+    if (!is_kept(state_.topology->GetPrimary(shard)) || !is_kept(state_.topology->GetBackup(shard))) continue;
     if (!shard_moves_.HasLoadedTarget(*state_.topology, shard)) return;
     has_loaded_copy = true;
   }
@@ -364,6 +363,7 @@ Task<> EpochStarter::StartEpoch() {
   co_await repair_.FetchNewInventories(steps_.GetStopToken(), [this](rpc::NodeId node, const Error& error) {
     steps_.RecordFailure({{node, node}}, error);
   });
+  eviction_costs_.BeginConfiguration();
   phases_.SetWaitingFor("shards to load");
   pb::StepRequest request;
   *request.mutable_configure() = CreateConfiguration(*topology);

@@ -83,8 +83,8 @@ class EpochStarter {
   pb::StepRequest::Configure CreateConfiguration(const rpc::Topology& topology) const;
   // Throws Error(kInvalid) if no member has `name`.
   rpc::NodeId GetNodeByName(const std::string& name) const;
-  // Ends the epoch if a step waits for `process`, which stays only until the loaded replacements of its only
-  // copies are switched in. The step might never end otherwise.
+  // Ends the epoch if `process` stays only until the loaded replacements of its only copies are switched in,
+  // and a step waits for it or for another such node. The step might never end otherwise.
   void SwitchInReplacements(const pb::Member& process);
   bool IsDrained(rpc::NodeId node) const;
   bool IsResponsive(rpc::NodeId node) const;

@@ -1,6 +1,7 @@
 #include "coordinator/rounds/eviction_cost_model.h"
 
 #include <algorithm>
+#include <set>
 
 #include "coordinator/models/cost_model.h"
 
@@ -15,10 +16,14 @@ constexpr double kStandbyCostFraction = 0.1;
 // If no shard of a node gets a second copy for this many failure timeouts, the node itself may block the
 // loads, and would stop the snapshots for good.
 constexpr int kMaxCopyDelay = 200;
+// No load starts until every node has sent its inventory. This is in failure timeouts too.
+constexpr int kMaxInventoryDelay = 5;
 
 }  // namespace
 
 void EvictionCostModel::BeginEpoch(const std::shared_ptr<const rpc::Topology>& previous) {
+  if (!inventory_start_time_) inventory_start_time_ = term_.GetTime();
+  if (!configuration_start_time_) configuration_start_time_ = term_.GetTime();
   if (previous) {
     for (const rpc::NodeId node : previous->GetLiveNodes())
       configured_topologies_.try_emplace(node, previous);
@@ -35,6 +40,7 @@ void EvictionCostModel::BeginEpoch(const std::shared_ptr<const rpc::Topology>& p
 }
 
 void EvictionCostModel::RecordConfiguration(const StepResult& configuration) {
+  configuration_start_time_.reset();
   for (const auto& [node, reply] : configuration.replies) {
     RecordConfiguredNode(node);
     thread_counts_[node] = reply.compute_thread_count();
@@ -49,9 +55,14 @@ bool EvictionCostModel::HoldsCopy(rpc::NodeId node, uint32_t shard) const {
          (topology.GetPrimary(shard) == node || topology.GetBackup(shard) == node);
 }
 
-std::vector<uint32_t> EvictionCostModel::ListOnlyCopies(rpc::NodeId node) const {
+bool EvictionCostModel::IsKeptForCopies(rpc::NodeId node) const {
+  const Membership::NodeRecord& record = membership_.GetRecords().at(state_.topology->GetMember(node).name());
+  return record.awaits_replacements && membership_.IsEvictionDeferred(record);
+}
+
+std::map<uint32_t, std::vector<rpc::NodeId>> EvictionCostModel::ListReplacementNodes(rpc::NodeId node) const {
   const rpc::Topology& topology = *state_.topology;
-  std::vector<uint32_t> shards;
+  std::map<uint32_t, std::vector<rpc::NodeId>> replacements;
   for (uint32_t shard = 0; state_.ServesLists() && shard < topology.GetShardCount(); ++shard) {
     const rpc::NodeId primary = topology.GetPrimary(shard);
     const rpc::NodeId backup = topology.GetBackup(shard);
@@ -60,11 +71,52 @@ std::vector<uint32_t> EvictionCostModel::ListOnlyCopies(rpc::NodeId node) const 
     const bool has_other_copy =
         other != node && HoldsCopy(other, shard) &&
         membership_.IsResponsive(membership_.GetRecords().at(topology.GetMember(other).name()));
-    const bool has_other_target =
-        topology.GetTargetPrimary(shard) != node || topology.GetTargetBackup(shard) != node;
-    if (!has_other_copy && has_other_target) shards.push_back(shard);
+    if (has_other_copy) continue;
+    for (const rpc::NodeId replacement :
+         {other, topology.GetTargetPrimary(shard), topology.GetTargetBackup(shard)}) {
+      if (replacement != node) replacements[shard].push_back(replacement);
+    }
+  }
+  return replacements;
+}
+
+// A replacement node with any other fault soon recovers or is evicted, and the shard then gets a new target.
+std::vector<uint32_t> EvictionCostModel::ListReplaceableCopies(rpc::NodeId node) const {
+  std::vector<uint32_t> shards;
+  for (const auto& [shard, replacements] : ListReplacementNodes(node)) {
+    if (!std::ranges::all_of(replacements, std::bind_front(&EvictionCostModel::IsKeptForCopies, this)))
+      shards.push_back(shard);
   }
   return shards;
+}
+
+// A node may wait for a kept one only while that one waits for a working node, so no cycle of waits lasts.
+bool EvictionCostModel::HasAdvancingReplacement(rpc::NodeId node) const {
+  if (AreLoadsStuck(node)) return false;
+  if (!ListReplaceableCopies(node).empty()) return true;
+  std::set<rpc::NodeId> kept_nodes;
+  for (const auto& [shard, replacements] : ListReplacementNodes(node))
+    kept_nodes.insert(replacements.begin(), replacements.end());
+  return std::ranges::any_of(kept_nodes,
+                             [&](rpc::NodeId kept) { return !ListReplaceableCopies(kept).empty(); });
+}
+
+bool EvictionCostModel::AreLoadsStuck(rpc::NodeId node) const {
+  const auto has_expired = [&](std::optional<Duration> start_time, int timeout_count) {
+    return start_time && term_.GetTime() - *start_time > timeout_count * term_.GetConfig().failure_timeout;
+  };
+  const auto shards = unreplicated_shards_.find(node);
+  const bool awaits_targets = shards != unreplicated_shards_.end() && shards->second.count > 0;
+  return has_expired(inventory_start_time_, kMaxInventoryDelay) ||
+         has_expired(awaits_targets ? shards->second.change_time : configuration_start_time_, kMaxCopyDelay);
+}
+
+// The lists may be among the spilled rows.
+bool EvictionCostModel::CanAnswerLookups(const pb::Member& process) const {
+  const Membership::NodeRecord& record = membership_.GetRecords().at(process.name());
+  const pb::DiskTest& test = record.load.disk_test();
+  return record.usage.spilled_bytes() == 0 ||
+         (test.error().empty() && ConvertToDuration(test.seconds()) <= term_.GetConfig().failure_timeout);
 }
 
 EvictionCost EvictionCostModel::EstimateCost(const pb::Member& process) const {
@@ -77,16 +129,12 @@ EvictionCost EvictionCostModel::EstimateCost(const pb::Member& process) const {
   const double seconds_per_row = std::max(
       seconds_per_row_, kRebuildSecondsPerRow /
                             (thread_count == thread_counts_.end() ? 1 : std::max(thread_count->second, 1U)));
-  const auto shards = unreplicated_shards_.find(node);
-  const bool are_loads_stuck =
-      shards != unreplicated_shards_.end() && shards->second.count > 0 &&
-      term_.GetTime() - shards->second.change_time > kMaxCopyDelay * term_.GetConfig().failure_timeout;
   // Transfers and loads resume after a failure, and the phase kPublish includes the commit step.
   const bool has_open_round = phases_.IsInRound() && phases_.GetPhase() != Phase::kPublish;
   return {.uncommitted_duration = has_open_round ? phases_.GetWorkDuration() : 0s,
           .recovery_duration = ConvertToDuration(
               row_count * seconds_per_row * (mover_.GetStandbys().AreComplete() ? kStandbyCostFraction : 1)),
-          .fails_lookups = !are_loads_stuck && !ListOnlyCopies(node).empty()};
+          .fails_lookups = CanAnswerLookups(process) && HasAdvancingReplacement(node)};
 }
 
 }  // namespace snapknn::coordinator
