@@ -88,7 +88,8 @@ TEST_P(DeferredEvictionTest, AShortDiskStallDoesNotDiscardALongRound) {
 TEST_P(DeferredEvictionTest, AHungDiskIsEvictedOnceItHasCostAsMuchAsTheRound) {
   StartLongRound();
   cluster_->GetConditions(GetPeer(0)).storage_job_delay = Duration::max();
-  EXPECT_NEAR(MeasureTimeUntil([&] { return IsQuarantined(GetPeer(0)); }) / 1.0s, 20, 2);
+  // The fault time starts with the next disk test, up to 1 s later, and the round has then aged as much.
+  EXPECT_NEAR(MeasureTimeUntil([&] { return IsQuarantined(GetPeer(0)); }) / 1.0s, 21, 1.5);
 }
 
 TEST_P(DeferredEvictionTest, TheOnlyCopyOnAHungDiskServesUntilItIsReplaced) {

@@ -24,9 +24,12 @@ class ResumedWorkTest : public ClusterFixture {
     });
   }
 
+  // A restart of all nodes can make any of them the coordinator that a test then kills.
+  size_t GetEntryNode() { return cluster_->IsRunning(GetPeer(2)) ? GetPeer(2) : GetPeer(3); }
+
   pb::ClusterStatus WaitForStatus() {
     std::optional<Result<pb::ClusterStatus>> status;
-    MeasureTimeUntil([&] { return status.emplace(GetStatus(GetPeer(2))).IsOk(); });
+    MeasureTimeUntil([&] { return status.emplace(GetStatus(GetEntryNode())).IsOk(); });
     return status->GetValue();
   }
 
@@ -39,15 +42,15 @@ class ResumedWorkTest : public ClusterFixture {
     }
     request.set_user_ids(request.item_ids());
     request.set_user_vectors(request.item_vectors());
-    ASSERT_EQ(DescribeResult(RunCall(SendWrite(GetPeer(2), request))), "OK");
+    ASSERT_EQ(DescribeResult(RunCall(SendWrite(GetEntryNode(), request))), "OK");
   }
 
   void ExpectExactLists() {
-    ASSERT_LT(MeasureTimeUntil([&] { return TakeSnapshot(GetPeer(2)).IsOk(); }), 2min);
+    ASSERT_LT(MeasureTimeUntil([&] { return TakeSnapshot(GetEntryNode()).IsOk(); }), 2min);
     LookupRequest request{.user_ids = std::vector<uint64_t>(last_id_ - 1)};
     std::iota(request.user_ids.begin(), request.user_ids.end(), 2);
     Result<LookupReply> reply = RunCall(cluster_->CallWithCallback<LookupReply>(
-        GetPeer(2),
+        GetEntryNode(),
         [&](Node& node, Callback<LookupReply> callback) { node.StartLookup(request, std::move(callback)); }));
     ASSERT_EQ(DescribeResult(reply), "OK");
     for (uint64_t id = 2; const LookupEntry& entry : reply.GetValue().entries) {
@@ -66,10 +69,11 @@ class ResumedWorkTest : public ClusterFixture {
   }
 
   void RunAdminAction(const pb::AdminRequest& request) {
-    const Result<bool> result = RunCall(cluster_->CallNode<bool>(GetPeer(2), [&](Node& node) -> Task<bool> {
-      co_await node.RunAdminAction(request);
-      co_return true;
-    }));
+    const Result<bool> result =
+        RunCall(cluster_->CallNode<bool>(GetEntryNode(), [&](Node& node) -> Task<bool> {
+          co_await node.RunAdminAction(request);
+          co_return true;
+        }));
     ASSERT_EQ(DescribeResult(result), "OK");
   }
 
