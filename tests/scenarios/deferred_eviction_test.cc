@@ -88,7 +88,8 @@ TEST_P(DeferredEvictionTest, AShortDiskStallDoesNotDiscardALongRound) {
 TEST_P(DeferredEvictionTest, AHungDiskIsEvictedOnceItHasCostAsMuchAsTheRound) {
   StartLongRound();
   cluster_->GetConditions(GetPeer(0)).storage_job_delay = Duration::max();
-  EXPECT_NEAR(MeasureTimeUntil([&] { return IsQuarantined(GetPeer(0)); }) / 1.0s, 20, 2);
+  // The fault time starts with the next disk test, up to 1 s later, and the round has then aged as much.
+  EXPECT_NEAR(MeasureTimeUntil([&] { return IsQuarantined(GetPeer(0)); }) / 1.0s, 21, 1.5);
 }
 
 TEST_P(DeferredEvictionTest, TheOnlyCopyOnAHungDiskServesUntilItIsReplaced) {
@@ -98,6 +99,28 @@ TEST_P(DeferredEvictionTest, TheOnlyCopyOnAHungDiskServesUntilItIsReplaced) {
 // No step ends on this node, so no epoch would switch the loaded backups in by itself.
 TEST_P(DeferredEvictionTest, TheOnlyCopyOnANodeThatBlocksTheRoundServesUntilItIsReplaced) {
   ExpectEvictionOnlyAfterTheLoads(&simulation::MachineConditions::compute_job_delay);
+}
+
+// Each of the two nodes is the target of some shards that only the other one holds.
+TEST_P(DeferredEvictionTest, TwoHungNodesDoNotWaitForEachOther) {
+  SetBackgroundJobDelay(Duration::max());
+  cluster_->KillProcess(GetPeer(0));
+  AdvanceTime(6s);
+  cluster_->StartProcess(GetPeer(0));
+  AdvanceTime(6s);
+  ASSERT_GT(RequireStatus().missing_backup_count(), 0);
+  ASSERT_EQ(DescribeResult(WriteRows(coordinator_)), "OK");
+  for (const size_t machine : {GetPeer(1), GetPeer(3)}) {
+    cluster_->GetConditions(machine).storage_job_delay = Duration::max();
+    cluster_->GetConditions(machine).compute_job_delay = Duration::max();
+  }
+  ExpectLookupsUntil(20s, [] { return false; });
+
+  for (const size_t machine : {coordinator_, GetPeer(0), GetPeer(2)})
+    cluster_->GetConditions(machine).background_job_delay = 0s;
+  EXPECT_LT(MeasureTimeUntil([&] { return IsQuarantined(GetPeer(1)) && IsQuarantined(GetPeer(3)); }), 40s);
+  EXPECT_LT(MeasureVisibilitySeconds(GetPeer(2)), 10);
+  ExpectLookupsUntil(1s, [] { return false; });
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DeferredEvictionTest, testing::Range(0, 3));
