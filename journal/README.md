@@ -216,6 +216,7 @@
 - [An equal shortage of CPU time evicts healthy nodes](fixes/health/equal-cpu-shortage.md)
 - [The health check passed without a status](fixes/health/health-check-without-a-status.md)
 - [Heavy packet loss passed the loss test](fixes/health/inconclusive-loss-tests.md)
+- [Two kept nodes waited for each other](fixes/health/kept-nodes-wait-for-each-other.md)
 - [Three faults in starting a local cluster](fixes/health/local-cluster-restarts.md)
 - [Lowering the failure timeout evicted a healthy node](fixes/health/lowered-failure-timeout.md)
 - [The history checker blamed retention for a load that had timed out](fixes/health/missing-record-taken-for-gone.md)
@@ -402,6 +403,7 @@
 ## fixes/placement
 
 - [Two small added failure domains stopped snapshots](fixes/placement/added-domains-stop-snapshots.md)
+- [A write got `BUSY` between two handovers](fixes/placement/busy-between-two-handovers.md)
 - [All copies in one failure domain](fixes/placement/copies-in-one-failure-domain.md)
 - [Drains lowered the copy count](fixes/placement/drain-lowers-copy-count.md)
 - [A drain removed the majority, or was dropped](fixes/placement/drain-removes-majority.md)

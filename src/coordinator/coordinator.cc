@@ -352,6 +352,7 @@ Task<pb::CommitBatchReply> Coordinator::CommitWrites(pb::CommitBatchRequest requ
       [&] { return recovery_.HasRequiredSegments() || recovery_.IsBlockedBySegments() || term_.IsStopped(); },
       term_.GetConfig().failure_timeout / 2);
   if (!recovery_.HasRequiredSegments()) {
+    RequireAuthority();  // The writer passes this refusal on to the successor of a handover.
     CountProbe("write_refused_without_segments");
     throw Error(ErrorCode::kBusy, "the cluster is waiting for {}", status_.DescribeWait());
   }

@@ -82,14 +82,16 @@ void CoordinatorLink::RefreshPublication(std::function<void(bool)> callback) {
 
 Task<std::string> CoordinatorLink::CallBytes(rpc::Method method, std::function<std::string()> encode_request,
                                              rpc::CallOptions options) {
-  if (!IsInHandover()) {
+  // The successor may be stopping too, and then hands over again at once.
+  constexpr int kMaxAttemptCount = 4;
+  for (int attempt = 1;; ++attempt) {
+    if (IsInHandover()) co_await WaitForHandover();
     Result<std::string> reply = co_await CatchError(SendCall(method, ShareBytes(encode_request()), options));
     // A call that the resigning coordinator refused goes to its successor.
-    if (reply.IsOk() || reply.GetError().GetCode() != ErrorCode::kTryAgain || !IsInHandover())
+    if (reply.IsOk() || reply.GetError().GetCode() != ErrorCode::kTryAgain || !IsInHandover() ||
+        attempt == kMaxAttemptCount)
       co_return std::move(reply.GetValue());
   }
-  co_await WaitForHandover();
-  co_return co_await SendCall(method, ShareBytes(encode_request()), options);
 }
 
 pb::CallFence CoordinatorLink::CreateFence(Duration deadline) const {

@@ -33,7 +33,12 @@ class RoundLimiter {
     bool has_failed = false;  // Since the last commit.
   };
 
+  // A failure is isolated if this many commits have followed the previous one.
+  static constexpr int kMinStableCommitCount = 8;
+
   std::array<Limit, 3> limits_;
+  int stable_commit_count_ = kMinStableCommitCount;  // The commits since the last failure, up to that count.
+  bool is_failure_isolated_ = false;
   int complete_round_count_ = 0;  // The consecutive commits without deferred work.
 };
 
