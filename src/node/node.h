@@ -11,8 +11,8 @@
 #include "net/transport.h"
 #include "node/service.h"
 #include "protocol/release.h"
-#include "protocol/tuning.h"
 #include "protocol/switch_outcome.h"
+#include "protocol/tuning.h"
 #include "row_store/row_cache.h"
 
 namespace snapknn::node {
