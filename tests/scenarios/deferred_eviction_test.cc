@@ -88,7 +88,8 @@ TEST_P(DeferredEvictionTest, AShortDiskStallDoesNotDiscardALongRound) {
 TEST_P(DeferredEvictionTest, AHungDiskIsEvictedOnceItHasCostAsMuchAsTheRound) {
   StartLongRound();
   cluster_->GetConditions(GetPeer(0)).storage_job_delay = Duration::max();
-  // The fault time starts with the next disk test, up to 1 s later, and the round has then aged as much.
+  // The fault time starts with the next disk test and heartbeat, up to 1.1 s later, and the round has then
+  // aged as much.
   EXPECT_NEAR(MeasureTimeUntil([&] { return IsQuarantined(GetPeer(0)); }) / 1.0s, 21, 1.5);
 }
 

@@ -109,6 +109,7 @@ TEST_P(StandbyTest, BuildsTheStandbysBesideTheRounds) {
 
   SetBackgroundJobDelay(0s);
   WaitForStandbys();
+  EXPECT_GT(CountNewProbes("standby_shard_loaded"), 0);
   LoseNode(GetPeer(1));
   ExpectPromotionWithoutLoad();
 }

@@ -24,6 +24,12 @@ void RoundLimiter::RecordFailure(const pb::RoundSize& size, bool is_eviction) {
   }
 }
 
+void RoundLimiter::RecordInheritedFailure(const pb::RoundSize& size) {
+  if (size.ByteSizeLong() == 0) return;
+  RecordFailure(size);
+  is_failure_isolated_ = false;
+}
+
 void RoundLimiter::RecordCommit(bool has_deferred_work) {
   // With this growth, the size settles where about a quarter of the rounds fail.
   constexpr uint64_t kGrowthDivisor = 4;

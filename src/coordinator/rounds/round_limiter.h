@@ -21,6 +21,9 @@ class RoundLimiter {
   // the round had no such work or has not reached it, keeps its limit. `is_eviction` says that the quarantine
   // of a node has ended the round.
   void RecordFailure(const pb::RoundSize& size, bool is_eviction = false);
+  // For the round that the previous coordinator has left open, if `size` has any work. Nothing is known of
+  // earlier terms, so this failure is not isolated.
+  void RecordInheritedFailure(const pb::RoundSize& size);
   // `has_deferred_work` says whether a limit of any kind has left work to the next round.
   void RecordCommit(bool has_deferred_work);
 

@@ -50,8 +50,7 @@ TEST(RoundLimiterTest, ALimitDoublesOnlyUpToHalfOfTheFirstFailedSize) {
 
 TEST(RoundLimiterTest, TwoRoundsWithoutDeferredWorkRemoveTheLimits) {
   RoundLimiter limiter;
-  limiter.RecordFailure(CreateSize(16, 16, 16));
-  limiter.RecordFailure(CreateSize(8, 8, 8));
+  limiter.RecordInheritedFailure(CreateSize(8, 8, 8));
   limiter.RecordCommit(/*has_deferred_work=*/false);
   EXPECT_THAT(GetLimits(limiter), testing::Each(6));
   limiter.RecordCommit(/*has_deferred_work=*/false);
@@ -60,6 +59,7 @@ TEST(RoundLimiterTest, TwoRoundsWithoutDeferredWorkRemoveTheLimits) {
 
 TEST(RoundLimiterTest, TheLimitsOfAnIsolatedFailureLastForOneRound) {
   RoundLimiter limiter;
+  limiter.RecordInheritedFailure(CreateSize(0, 0, 0));
   const auto fail_and_commit = [&](int commit_count) {
     limiter.RecordFailure(CreateSize(80, 80, 80));
     EXPECT_THAT(GetLimits(limiter), testing::Each(40));
