@@ -43,8 +43,9 @@ The limits follow what the failed round really had. A fraction of the configured
 The first version halved the round after every failure. That fed back into the eviction rule: short rounds made evictions cheap, and each eviction halved the round again, so the join ran in rounds of about 3 s.
 A quarantine already discards no more than the fault has cost, so it now takes only an eighth off. Crashes and failed steps still halve.
 
-The limits first outlasted every failure. After the loss of one node under steady writes, they then started from a tiny round and grew by a quarter per commit, while the backlog of the outage waited:
-seed 258 of the simulation delayed a snapshot by 11.8 s. The limits of an isolated failure now last for one round. That needs no classification of causes, and a lasting one costs one more failed round.
+A wrong guess: when seed 258 of the simulation delayed a snapshot by 11.8 s after one quarantine, the slow growth of the limits was blamed, and those of an isolated failure were removed after one commit.
+The delay stayed at 12.0 s, and that change was dropped. A log of the rounds showed 1,750 items that expired during the fault, in 30 rounds at the scenario's own limit of 4 per shard.
+The check already exempted the refills of such an expiry, and now also exempts the least number of rounds that the expiry needs without a fault.
 
 The nodes keep the size of the open round and report it to a new coordinator. A field in the head would need a transaction before each round.
 

@@ -177,7 +177,8 @@ Task<> Script::SurviveLastingFault() {
   co_await WaitUntilRepaired();
 }
 
-Task<Duration> Script::MeasureVisibilityDelay(size_t machine) {
+// Sets `item_count` to that of the snapshot that has the write.
+Task<Duration> Script::MeasureVisibilityDelay(size_t machine, uint64_t& item_count) {
   const Duration start_time = cluster_.GetScheduler().GetTime();
   pb::WriteRequest request = workload_.GetGenerator().DrawNewUser();
   request.set_token(fmt::format("visibility-{}", start_time.count()));
@@ -185,8 +186,11 @@ Task<Duration> Script::MeasureVisibilityDelay(size_t machine) {
   co_await RetryUntil([&](size_t) -> Task<bool> {
     co_return co_await client_.SendWrite(machine, request, before, false) == WriteOutcome::kAcknowledged;
   });
-  co_await RetryUntil(
-      [&](size_t) -> Task<bool> { co_return (co_await client_.TakeSnapshot(machine)).has_value(); });
+  co_await RetryUntil([&](size_t) -> Task<bool> {
+    const std::optional<pb::SnapshotRecord> record = co_await client_.TakeSnapshot(machine);
+    if (record) item_count = record->item_count();
+    co_return record.has_value();
+  });
   co_return cluster_.GetScheduler().GetTime() - start_time;
 }
 
@@ -196,8 +200,9 @@ Task<> Script::CheckStallBound() {
   constexpr Duration kFaultDuration = 45s;  // This outlasts several probations.
   BeginPhase("bounded delay under a stalling fault", kFaultDuration);
   Duration usual_delay{};
+  uint64_t item_count = 0;
   for (int index = 0; index < 3; ++index)
-    usual_delay = co_await MeasureVisibilityDelay(cluster_.DrawMachine());
+    usual_delay = co_await MeasureVisibilityDelay(cluster_.DrawMachine(), item_count);
   const size_t target = faults_.StartStallingFault();
   size_t observer = target;
   while (observer == target) observer = cluster_.DrawMachine();
@@ -229,7 +234,9 @@ Task<> Script::CheckStallBound() {
     const std::string coordinator = client_.GetLastStatus().coordinator();
     const Duration previous_transfer_duration = get_transfer_duration();
     const int64_t previous_step_count = count_transfer_steps();
-    const Duration delay = co_await MeasureVisibilityDelay(observer);
+    const uint64_t previous_split_count = GetProbeCounts()["expiry_split"];
+    const uint64_t previous_item_count = item_count;
+    const Duration delay = co_await MeasureVisibilityDelay(observer, item_count);
     const int64_t step_count = count_transfer_steps() - previous_step_count;
     co_await RetryUntil(
         [&](size_t) -> Task<bool> { co_return (co_await client_.GetStatus(observer)).has_value(); });
@@ -240,8 +247,16 @@ Task<> Script::CheckStallBound() {
     spdlog::info("visibility delay {:.3f} s, usual {:.3f} s, transfers {:.3f} s", ConvertToSeconds(delay),
                  ConvertToSeconds(usual_delay), ConvertToSeconds(transfer_duration));
     // With a lowered searches_per_round, the refills of a mass expiry take dozens of usual rounds.
-    const auto round_count =
-        static_cast<int64_t>(1 + status.snapshot().refill_count() / scenario_.tuning.searches_per_round);
+    const uint64_t refill_round_count =
+        status.snapshot().refill_count() / scenario_.tuning.searches_per_round;
+    // With a lowered round_bytes_per_node, so does the expiry itself. Only the rounds that it needs without a
+    // fault are exempt. The probe rules out items that expired before this measurement.
+    const uint64_t expired_item_count = previous_item_count - std::min(previous_item_count, item_count);
+    const uint64_t expiry_round_count =
+        std::min<uint64_t>(GetProbeCounts()["expiry_split"] - previous_split_count,
+                           expired_item_count / (scenario_.tuning.round_bytes_per_node / sizeof(uint64_t) +
+                                                 status.shard_count()));
+    const auto round_count = static_cast<int64_t>(1 + refill_round_count + expiry_round_count);
     longest_delay = std::max(longest_delay, delay - round_count * usual_delay - transfer_duration);
     RequireThat(longest_delay <= kMaxDelay, "{} delays a snapshot by {:.3f} s", name,
                 ConvertToSeconds(longest_delay));

@@ -25,7 +25,7 @@ class Script {
   Task<> WaitUntilRepaired();
   Task<> SurviveLastingFault();
   // Returns the time from the first attempt of a write on `machine` until a snapshot contains it.
-  Task<Duration> MeasureVisibilityDelay(size_t machine);
+  Task<Duration> MeasureVisibilityDelay(size_t machine, uint64_t& item_count);
   Task<> CheckStallBound();
   void SetBusyJobDuration(Duration duration);
   Task<> CheckProgressUnderNoise();

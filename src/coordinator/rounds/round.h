@@ -36,7 +36,7 @@ class RoundRunner {
   // `max_search_count` users. The round after a failed one is smaller.
   Task<Outcome> RunRound(uint64_t max_search_count);
   // Makes the next round smaller than one of `size` that has failed under an earlier coordinator.
-  void InheritFailure(const pb::RoundSize& size) { limiter_.RecordInheritedFailure(size); }
+  void InheritFailure(const pb::RoundSize& size) { limiter_.RecordFailure(size); }
 
  private:
   struct Round {

@@ -12,7 +12,6 @@ void RoundLimiter::RecordFailure(const pb::RoundSize& size, bool is_eviction) {
   // and frequent, and would wait for each stall in turn, where a long round overlaps them.
   const uint64_t divisor = is_eviction ? 8 : 2;
   complete_round_count_ = 0;
-  is_failure_isolated_ = std::exchange(stable_commit_count_, 0) == kMinStableCommitCount;
   const std::array sizes{size.log_bytes(), size.expiry_count(), size.search_count()};
   for (size_t index = 0; index < sizes.size(); ++index) {
     if (sizes[index] == 0) continue;
@@ -24,24 +23,15 @@ void RoundLimiter::RecordFailure(const pb::RoundSize& size, bool is_eviction) {
   }
 }
 
-void RoundLimiter::RecordInheritedFailure(const pb::RoundSize& size) {
-  if (size.ByteSizeLong() == 0) return;
-  RecordFailure(size);
-  is_failure_isolated_ = false;
-}
-
 void RoundLimiter::RecordCommit(bool has_deferred_work) {
   // With this growth, the size settles where about a quarter of the rounds fail.
   constexpr uint64_t kGrowthDivisor = 4;
   // The first round without deferred work is only the remainder of the divided one.
   constexpr int kMinCompleteRoundCount = 2;
   complete_round_count_ = has_deferred_work ? 0 : std::min(complete_round_count_ + 1, kMinCompleteRoundCount);
-  stable_commit_count_ = std::min(stable_commit_count_ + 1, kMinStableCommitCount);
-  // The size of a round that an isolated failure has ended says nothing about the size that can commit.
-  const bool removes_limits = is_failure_isolated_ || complete_round_count_ == kMinCompleteRoundCount;
   for (Limit& limit : limits_) {
     limit.has_failed = false;
-    if (removes_limits || limit.max_size > kNoLimit / 2) {
+    if (complete_round_count_ == kMinCompleteRoundCount || limit.max_size > kNoLimit / 2) {
       limit = {};
     } else {
       limit.max_size = std::max(limit.max_size + 1 + limit.max_size / kGrowthDivisor,

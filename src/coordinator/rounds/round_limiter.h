@@ -21,9 +21,6 @@ class RoundLimiter {
   // the round had no such work or has not reached it, keeps its limit. `is_eviction` says that the quarantine
   // of a node has ended the round.
   void RecordFailure(const pb::RoundSize& size, bool is_eviction = false);
-  // For the round that the previous coordinator has left open, if `size` has any work. Nothing is known of
-  // earlier terms, so this failure is not isolated.
-  void RecordInheritedFailure(const pb::RoundSize& size);
   // `has_deferred_work` says whether a limit of any kind has left work to the next round.
   void RecordCommit(bool has_deferred_work);
 
@@ -36,12 +33,7 @@ class RoundLimiter {
     bool has_failed = false;  // Since the last commit.
   };
 
-  // A failure is isolated if this many commits have followed the previous one.
-  static constexpr int kMinStableCommitCount = 8;
-
   std::array<Limit, 3> limits_;
-  int stable_commit_count_ = kMinStableCommitCount;  // The commits since the last failure, up to that count.
-  bool is_failure_isolated_ = false;
   int complete_round_count_ = 0;  // The consecutive commits without deferred work.
 };
 

@@ -50,32 +50,15 @@ TEST(RoundLimiterTest, ALimitDoublesOnlyUpToHalfOfTheFirstFailedSize) {
 
 TEST(RoundLimiterTest, TwoRoundsWithoutDeferredWorkRemoveTheLimits) {
   RoundLimiter limiter;
-  limiter.RecordInheritedFailure(CreateSize(8, 8, 8));
+  limiter.RecordFailure(CreateSize(8, 8, 8));
   limiter.RecordCommit(/*has_deferred_work=*/false);
   EXPECT_THAT(GetLimits(limiter), testing::Each(6));
   limiter.RecordCommit(/*has_deferred_work=*/false);
   EXPECT_THAT(GetLimits(limiter), testing::Each(RoundLimiter::kNoLimit));
 }
 
-TEST(RoundLimiterTest, TheLimitsOfAnIsolatedFailureLastForOneRound) {
-  RoundLimiter limiter;
-  limiter.RecordInheritedFailure(CreateSize(0, 0, 0));
-  const auto fail_and_commit = [&](int commit_count) {
-    limiter.RecordFailure(CreateSize(80, 80, 80));
-    EXPECT_THAT(GetLimits(limiter), testing::Each(40));
-    limiter.RecordCommit(/*has_deferred_work=*/true);
-    const std::array limits = GetLimits(limiter);
-    for (int count = 1; count < commit_count; ++count) limiter.RecordCommit(/*has_deferred_work=*/true);
-    return limits;
-  };
-  EXPECT_THAT(fail_and_commit(7), testing::Each(RoundLimiter::kNoLimit));
-  EXPECT_THAT(fail_and_commit(8), testing::Each(51));
-  EXPECT_THAT(fail_and_commit(1), testing::Each(RoundLimiter::kNoLimit));
-}
-
 TEST(RoundLimiterTest, AnUnusedLimitNeverOverflows) {
   RoundLimiter limiter;
-  limiter.RecordFailure(CreateSize(4, 0, 0));
   limiter.RecordFailure(CreateSize(2, 0, 0));
   for (int count = 0; count < 1000; ++count) {
     const uint64_t previous_limit = limiter.GetMaxLogBytes();
