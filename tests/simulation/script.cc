@@ -201,8 +201,11 @@ Task<> Script::CheckStallBound() {
   BeginPhase("bounded delay under a stalling fault", kFaultDuration);
   Duration usual_delay{};
   uint64_t item_count = 0;
-  for (int index = 0; index < 3; ++index)
+  Duration min_delay = Duration::max();
+  for (int index = 0; index < 3; ++index) {
     usual_delay = co_await MeasureVisibilityDelay(cluster_.DrawMachine(), item_count);
+    min_delay = std::min(min_delay, usual_delay);
+  }
   const size_t target = faults_.StartStallingFault();
   size_t observer = target;
   while (observer == target) observer = cluster_.DrawMachine();
@@ -250,14 +253,15 @@ Task<> Script::CheckStallBound() {
     const uint64_t refill_round_count =
         status.snapshot().refill_count() / scenario_.tuning.searches_per_round;
     // With a lowered round_bytes_per_node, so does the expiry itself. Only the rounds that it needs without a
-    // fault are exempt. The probe rules out items that expired before this measurement.
+    // fault are exempt, and at most those that ran during this measurement.
     const uint64_t expired_item_count = previous_item_count - std::min(previous_item_count, item_count);
     const uint64_t expiry_round_count =
         std::min<uint64_t>(GetProbeCounts()["expiry_split"] - previous_split_count,
                            expired_item_count / (scenario_.tuning.round_bytes_per_node / sizeof(uint64_t) +
                                                  status.shard_count()));
-    const auto round_count = static_cast<int64_t>(1 + refill_round_count + expiry_round_count);
-    longest_delay = std::max(longest_delay, delay - round_count * usual_delay - transfer_duration);
+    const Duration expected_delay = static_cast<int64_t>(1 + refill_round_count) * usual_delay +
+                                    static_cast<int64_t>(expiry_round_count) * min_delay;
+    longest_delay = std::max(longest_delay, delay - expected_delay - transfer_duration);
     RequireThat(longest_delay <= kMaxDelay, "{} delays a snapshot by {:.3f} s", name,
                 ConvertToSeconds(longest_delay));
     RequireThat(is_quarantined(status) || !was_quarantined,
