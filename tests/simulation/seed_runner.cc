@@ -17,7 +17,12 @@
 namespace snapknn::simulation {
 namespace {
 
+// Ends a seed that loops forever. The address sanitizer multiplies the CPU time of the same events.
+#if __has_feature(address_sanitizer)
+constexpr rlim_t kMaxCpuSeconds = 1200;
+#else
 constexpr rlim_t kMaxCpuSeconds = 300;
+#endif
 
 struct Child {
   uint64_t seed;
