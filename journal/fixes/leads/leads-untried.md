@@ -19,3 +19,5 @@ Model testers of releases 0.5.0 and 0.5.1 reported these. None was repeated with
 | `import` accepts an unread column `delete_at` of calendar numbers, and the texts `OrderedDict([('ttl', '60')])` and `b'{"ttl": "60"}'` | Observed |
 | With slow disks on all three nodes, 11 to 19% of the lookups fail | Observed in both releases |
 | At 21 s per reply, the Kafka example applied nothing in 360 s | Observed once |
+| Seed 211 of the simulation has 279 epochs for 12 items, 45 of them in 12 s without a fault. `ShardMoves::IsSwitchDue` may rebalance in small batches. The seed took 42 CPU seconds, and over 300 under the address sanitizer, whose limit is now 1,200 | Observed; the cause is unconfirmed |
+| Without enough CPU time, the fault scenarios time out in their load, before any fault, and coordinators lose their witnesses. With eight scenarios on seven cores, 6 did so, and 5 of release 0.7.1. A host that withheld 40% of the CPU time had the same effect | Observed in both releases |
